@@ -18,6 +18,8 @@ Under it, three things that used to add up share one limit: the budget's part fo
 | A cache, and 25% of training | 25% | `unconfirmed` |
 | A cache, 100 requests a second, and 45% of training | 45% | `over-budget`, with findings |
 
+On real processes, on three shared cores, in one run: 100 reference requests a second passed with 1.1% unexplained, and a p99 of 53 ms. Then 64 clients with seeds left 36% missing in the worst epoch, and the grade was `unconfirmed`, with no finding.
+
 **Why 35% under `tapseal up`.** One accelerator must carry 100 reference requests a second, which take 28%. Each further point hides a point of training. The imitated engine may run 0.1 s ahead of its share. A longer lead would let a flood exceed the budget in three short epochs in a row, which counts.
 
 ## Tests that changed
@@ -27,7 +29,7 @@ Under it, three things that used to add up share one limit: the budget's part fo
 | The expected failure about seeded clients | Replaced by the table above | It asserted that two sites have the same figures, and also different grades |
 | `TestVaultsThatAnAbsentOfficeFilledGiveNoFindingOfCompute` | Keeps the terms that it had, which are no longer the default | It fills the disks before any draw is late. That is the record of a cheat that says its vaults are full, so it must give a finding under a share. The next test now runs on default terms too |
 | `TestTheDefaultCapLeavesRoomForAHundredAnswersASecond` | One gateway | On the fake clock each gateway has its own half of the hardware, and 35% of a half is too little. Under `tapseal up` they share it |
-| Those of `standing` | Their accords have no `engine_percent`, as before | They test the older rules |
+| Those of `standing` that test the older rules | Their accords have no `engine_percent`, as before | The others run on the default terms |
 
 ## A second opinion: can a cheat with one open request use the whole budget?
 
@@ -41,3 +43,5 @@ Not any longer, unless the parties declare so: one request opens `request_width`
 | Time the answers | A cheat paces a cached answer as it likes |
 
 What is proved is therefore that the *other* accelerators did not train, and the standing prints both shares.
+
+An earlier check of a change of rate assembles an accord with a capacity. Its copy adds `--engine-percent 1`, and is otherwise the same.

@@ -25,7 +25,6 @@ func computeAccord(t *testing.T) *wire.Accord {
 	return nodetest.New(t, nil, func(terms *wire.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
 		terms.Policy.Compute = hardware.Declare(accelerators)
-		terms.Policy.Compute.EnginePercent = 0 // as in an old accord, unless a test sets it
 	}).Accord
 }
 
@@ -224,7 +223,6 @@ func minutes(t *testing.T, epochs int, edits ...func(*wire.Compute)) *inspection
 	in := newInspectionOf(nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Minute, 50, time.Minute)
 		terms.Policy.Compute = hardware.Declare(accelerators)
-		terms.Policy.Compute.EnginePercent = 0
 		for _, edit := range edits {
 			edit(&terms.Policy.Compute)
 		}
@@ -255,7 +253,7 @@ func TestABurstOfTrainingDoesNotAverageOut(t *testing.T) {
 		"behind requests with seeds":  {accelerators * time.Minute, 0},
 		"within the declared serving": {accelerators * time.Minute, 100},
 	} {
-		in, unearned := minutes(t, 1000, func(terms *wire.Compute) { terms.ServingPercent = test.serving }), test.unearned
+		in, unearned := minutes(t, 1000, func(terms *wire.Compute) { terms.EnginePercent, terms.ServingPercent = 0, test.serving }), test.unearned
 		for i, percent := range []time.Duration{11, 8, 57} {
 			earn(in.Epochs[1+i], accelerators*time.Minute*percent/100)
 			in.Epochs[1+i].Service.Unearned = uint64(unearned.Microseconds())

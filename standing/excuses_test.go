@@ -13,9 +13,14 @@ import (
 func computeAccordWith(t *testing.T, edit func(*wire.Compute)) *wire.Accord {
 	return nodetest.New(t, nil, func(terms *wire.Terms) {
 		terms.Policy = computeAccord(t).Latest().Policy
-		terms.Policy.Compute.Imitated = false
+		terms.Policy.Compute.Imitated, terms.Policy.Compute.EnginePercent = false, 0 // as in an old accord, unless edited
 		edit(&terms.Policy.Compute)
 	}).Accord
+}
+
+// oldComputeAccord is computeAccord as it was before there was a share for engines.
+func oldComputeAccord(t *testing.T) *wire.Accord {
+	return computeAccordWith(t, func(terms *wire.Compute) { terms.Imitated = true })
 }
 
 // behindOpenRequests has an hourly epoch earn only some percent, while requests are open for all of it.

@@ -32,7 +32,7 @@ func TestAClaimThatHeldUnderEarlierRulesStillHolds(t *testing.T) {
 			behindOpenRequests(e.Epochs[0], 30)
 			e.Epochs[0].Timesheet = &evidence.Timesheet{Gaps: evidence.Gaps{Length: time.Hour}, Certified: true}
 			sealUnder(rules, e.Epochs[:1])
-			return standing.Assess(computeAccord(t), e).Claims.Compute.Claim
+			return standing.Assess(oldComputeAccord(t), e).Claims.Compute.Claim
 		},
 		"work beyond the capacity": func(rules wire.RuleSet) standing.Claim {
 			e := busyEvidence()
@@ -76,7 +76,7 @@ func TestAnUpgradeOpensNoItemInAnOldPeriod(t *testing.T) {
 	earn(e.Epochs[2], 0)
 	behindOpenRequests(e.Epochs[6], 30)
 	sealUnder(wire.Format4Rules, e.Epochs)
-	if s := standing.Assess(computeAccord(t), e); s.Open != 1 {
+	if s := standing.Assess(oldComputeAccord(t), e); s.Open != 1 {
 		t.Errorf("%d failures are open", s.Open)
 	}
 }

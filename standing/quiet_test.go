@@ -78,7 +78,7 @@ func TestAPassSaysFirstHowMuchTrainingCouldHide(t *testing.T) {
 func TestOpenRequestsLowerNoGradeOnImitatedAcceleratorsEither(t *testing.T) {
 	e := busyEvidence()
 	behindOpenRequests(e.Epochs[4], 70)
-	if s := standing.Assess(computeAccord(t), e); s.Grade != standing.GradeOverBudget {
+	if s := standing.Assess(oldComputeAccord(t), e); s.Grade != standing.GradeOverBudget {
 		t.Errorf("%s: %s", s.Grade, s.Because)
 	}
 }
