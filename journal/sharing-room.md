@@ -40,6 +40,16 @@ Made-up keys on a real engine get 401. Behind a balancer they reach every link, 
 
 A late prompt takes the path of a large one: its answer is kept out of frames until the vaults have it. A key earns eight bytes of credit for each that is answered. A single flag, for whether its last request was answered, would have sent a busy customer the slow way throughout an overload.
 
+## What it costs
+
+A loop over the accounting alone, three runs on one core of a busy machine:
+
+| For each request | Time | Allocations |
+|---|---|---|
+| In a tap, if it cannot exceed the ordinary size | 6 to 7 ns | 0 |
+| In a tap, otherwise | 65 to 69 ns | 0 |
+| In a gateway | 710 to 780 ns | 3, all to find the key among the headers |
+
 ## Wrong guesses
 
 - **The vaults' latest figure would do.** It is up to half a second old. On vaults of 16 MB, a client that sent 10 MB a second overshot its 10.2 MB to 12.1, and another customer was refused. A gateway now subtracts its last two ticks' charges.
