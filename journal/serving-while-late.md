@@ -21,7 +21,7 @@ That number is also the cap on the epoch's length, which was a constant. So what
 
 **The operator's own nodes.** It can keep a vault off at will, and a tap too. A seal also waits if no office or checker can hold its pledge, and a tap is off. That counts as the operator's wait, since its tap could end it. A budget as a share of `patience` would have been one more number. Instead its wait may last as long as the samples keep growing with the epoch, which is 64 epochs. It then gains time, in which its standing is unconfirmed, and never thinner sampling.
 
-We left that cap of 64 as it is. A day would otherwise be 73,000 challenges in one draw. So a wait of a day for a checker is sampled 4.5 times more thinly than usual, unless a volume is declared. The bound on bad requests goes by the samples that were drawn.
+We left that cap of 64 as it is. A day would otherwise be 73,000 challenges in one draw. So a wait of a day for a checker is sampled 4.5 times more thinly than usual, unless a volume is declared. The bound on bad requests goes by the samples that were drawn: on the fake clock, a wait of 45 minutes with epochs of 10 s gave 256 samples for 3,269 requests, all matches, and a bound of 94.
 
 **The taps** stop by themselves if they see no seal, in case the replicas hide seals. No existing statement could tell them why there is none: a milestone is kept in reminders, and says only what a majority has saved. So an extension is a statement of its own. A tap needs a majority's, and counts `patience` for itself too.
 
@@ -61,4 +61,4 @@ An absent office stopped no link until the vaults were full. That now also ends 
 | The known bug of one absent vault | `TestLinksServeWithoutOneNodeAfterEveryNodeHasRestarted` | It asked whether a replica was ready. It now sends requests, for four roles, and checks the audit afterwards |
 | That of an audit with no office | `TestLinksServeWithoutAnyOfficeForThePolicysPatience` | It wanted a draw without the office, with which [two nodes could read a chosen user's text](office-stops-drawing.md) |
 | That of an audit that is too slow | `TestVaultsThatAreTooSlowLoseTheirServiceUntilTheyCatchUp` | Its vaults do just what a cheat does who drips openings, so no sound design serves on |
-| Two tests in `test/checkers/ghost_test.go` | The same, with a `patience` of 1 s | They wait for a model to be refused |
+| `TestStatusSaysWhoLacksAnEngine`, and two tests in `test/checkers/ghost_test.go` | The same, with a `patience` of 1 s | They wait for a model to be refused |

@@ -233,7 +233,7 @@ func TestAGatewayNeedNotServeEveryModel(t *testing.T) {
 // The operator can mend neither the checkers nor their engines, so its status must not send it to its own network.
 func TestStatusSaysWhoLacksAnEngine(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := start(t, "--models=nano")
+		c := start(t, "--models=nano", "--policy=patience=1s")
 		waitFor := func(name string, state health.State, words string) {
 			t.Helper()
 			var lines []health.Line
