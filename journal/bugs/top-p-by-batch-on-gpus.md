@@ -8,6 +8,6 @@
 
 **Fix.** A new profile states the model's vocabulary, and each request with a `top_p` is given a `top_k` of one less. The check climbs through batches, filters and prompts. Profiles also gained a long known answer, a comparison of cached with cold, vLLM's parallel sizes and more of SGLang's flags. [The journal](../gpu-recipe.md) has the options.
 
-**Cost.** A check sends about two and a half times the tokens. A profile of `vllm/3` or earlier must be declared again to get the remedy, since its past answers must still replay. `engine check --accord` says so.
+**Cost.** A default check generates about 95,000 more tokens, which by our estimate triples it. A profile of `vllm/3` or earlier must be declared again to get the remedy, since its past answers must still replay. `engine check --accord` says so.
 
 **Test.** `TestTopPReplaysOnAQuietVLLMAsABusyOneServedIt`, `TestAVLLMThatDiffersInOneWayThatShortKnownAnswersMissIsNotUsed`, `TestSGLangsSettingsForExpertsAndFloatsAreComparedToo` and `TestAClimbFindsFaultsThatBeginAtAThreshold`.

@@ -60,7 +60,8 @@ func TestEngineCheckTellsAFailedRequestFromAnAnswerThatDoesNotReplay(t *testing.
 	sound := enginetest.Start(t, recipe(4))
 	target, _ := url.Parse(sound.URL)
 	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.ErrorLog = log.New(io.Discard, "", 0) // it reports each stream that is cut
+	proxy.Transport = &http.Transport{DisableKeepAlives: true} // llama.cpp hangs up after a stream, and a request on that connection is lost
+	proxy.ErrorLog = log.New(io.Discard, "", 0)                // it reports each stream that is cut
 	dropping := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		if bytes.Contains(body, []byte("(1.0)")) { // the first request of seed 1
