@@ -23,4 +23,4 @@ Whoever verifies a dossier cannot ask again. So a replica that knows of a bypass
 
 **Cost.** A replica still parses each incident for a reader's first listing. It verifies and sends only the recent ones.
 
-**Test.** `TestAShortPeriodIsReadWithoutOldOutages`, `TestAShortPeriodsDossierHasNoOldOutageAndALiarCannotMakeOneLookNew` and `TestALiarCannotMakeAnOldOutageLookNewToAShortPeriod`, in `internal/office/recount`.
+**Test.** `TestAShortPeriodIsReadWithoutOldOutages`, `TestAfterABypassAShortPeriodHasTheOldOutagesToo`, `TestAShortPeriodsDossierHasNoOldOutageAndALiarCannotMakeOneLookNew` and `TestALiarCannotMakeAnOldOutageLookNewToAShortPeriod`, in `internal/office/recount`.

@@ -106,3 +106,31 @@ func TestAShortPeriodsDossierHasNoOldOutageAndALiarCannotMakeOneLookNew(t *testi
 		}
 	})
 }
+
+// Whether an old bypass may still go on depends on whether its tap has had a later lane, which an outage shows.
+func TestAfterABypassAShortPeriodHasTheOldOutagesToo(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, append(smallCluster, "--epoch=5s", "--policy=probe=2s")...)
+		isOutage := func(f *evidence.Finding) bool { return f.Kind() == "outage" }
+		c.Kill("tap-0")
+		time.Sleep(12 * time.Second)
+		c.Restart("tap-0")
+		time.Sleep(40 * time.Second)
+		c.RestartWith("tap-0", "--cheat=split=1")
+		bubble.Eventually(t, "concealment", func() bool {
+			return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
+		})
+		reading, err := c.Reader().Period(t.Context(), time.Now().Add(-time.Second), time.Time{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, dossier := export(t, c, recount.Span{Last: time.Second})
+		for name, r := range map[string]*recount.Reading{"reading": reading, "dossier": dossier.Reading} {
+			i := slices.IndexFunc(r.Findings, isOutage)
+			if i < 0 || r.Findings[i].Epoch > r.Range.Skip {
+				t.Errorf("the %s, after epoch %d, lacks the first outage", name, r.Range.Skip)
+			}
+		}
+	})
+}
