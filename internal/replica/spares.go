@@ -86,11 +86,12 @@ func (g *guard) awaitCopies(ctx context.Context, a recovery.Action, revision uin
 }
 
 // confirm returns nil once some encoded facts that a caller has had saved are safe from a restore of the replicas.
+// Only those wait that a person files. A node that saves a fact of its own is running, and gets the spare in a moment.
 func (g *guard) confirm(ctx context.Context, encoded [][]byte) error {
 	var filed []wire.Fact
-	for _, data := range encoded {
+	for _, data := range slices.DeleteFunc(slices.Clone(encoded), isVote) { // Those come by the thousand.
 		switch f, _ := evidence.ParseFact(data); f.(type) {
-		case *wire.Order, *evidence.Note, evidence.CaseFact:
+		case *wire.Order, *evidence.Note, evidence.CaseFact, *evidence.Withdrawal:
 			filed = append(filed, f)
 		}
 	}

@@ -8,4 +8,6 @@
 
 **Fix.** A confirmation [waits until the copies are synced](../bookmarks.md#confirmations), and so does a reader who is shown an exhibit. Checkers keep every kind.
 
-**Test.** `TestNoRestoreLosesAConfirmedOrderOrNote` and `TestNoRestoreLosesAnExhibitThatAReaderWasShown` failed without it.
+The first fix left out withdrawals of keys. An independent test withdrew a tap's key while every office and checker was down, restored the replicas by 2 s, and the key served again.
+
+**Test.** `TestNoRestoreLosesAConfirmedOrderOrNote`, `TestAWithdrawalIsNotConfirmedWithoutAnyCopy` and `TestNoRestoreLosesAnExhibitThatAReaderWasShown` failed without it.

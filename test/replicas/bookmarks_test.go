@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/followup"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -364,4 +365,40 @@ func TestALaneFromTheWaitForAReplicaExcusesNoForgery(t *testing.T) {
 			t.Errorf("a false receipt gives %v", cause)
 		}
 	})
+}
+
+func TestAWithdrawalIsNotConfirmedWithoutAnyCopy(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=2", "--vaults=3", "--epoch=1m", "--policy=probe=1000h")
+		time.Sleep(time.Second)
+		c.Kill("office", "checker")
+		w := c.withdrawalOf("checker-0")
+		if err := ledger.New(c.As("checker-1")).Save(t.Context(), w); !strings.Contains(fmt.Sprint(err), "not confirmed until") {
+			t.Errorf("it gives %v", err)
+		}
+		c.Restart("checker-1")
+		c.must(ledger.New(c.As("checker-1")).Save(t.Context(), w))
+	})
+}
+
+// The replicas no longer hear such a checker, and only an amendment could replace it.
+func TestNoSealWaitsForACheckerThatHasWithdrawnItsKey(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s", "--policy=probe=1000h")
+		c.WaitSealed(1)
+		c.must(c.Ledger().Save(t.Context(), c.withdrawalOf("checker-0")))
+		c.Crash(c.Names()...)
+		c.Restart(c.Names()...)
+		c.WaitReady("replica")
+		c.WaitSealed(c.Progress().Sealed + 1)
+	})
+}
+
+// withdrawalOf returns a node's withdrawal of its own key.
+func (c *testCluster) withdrawalOf(name string) *evidence.Withdrawal {
+	w := &evidence.Withdrawal{Node: name, NodeKey: c.Node(name).Key}
+	c.As(name).Sign(w)
+	return w
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// The liar keeps its own disk or makes a new genesis, and says of either that it has a history. It is never reminded.
+// The liar makes a new genesis too, and says that its disk has a history. It is never reminded.
 func TestALiarCannotHideASecondGenesisOnEveryReplica(t *testing.T) {
 	longUnderRace(t)
 	for name, empty := range map[string][]string{"three geneses": nil, "one, and two empty disks": {"replica-2", "replica-3"}} {

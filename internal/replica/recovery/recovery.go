@@ -38,7 +38,7 @@ const (
 	Cosign
 	// Show is to show a reader an exhibit.
 	Show
-	// Confirm is to tell an office that its order, case or note is saved.
+	// Confirm is to tell a caller that its order, case, note or withdrawal is saved.
 	Confirm
 )
 

@@ -41,11 +41,7 @@ func (n *ColdNotes) Code(c *canon.Coder) {
 func (s State) ColdNotes() *ColdNotes {
 	n := &ColdNotes{rolledBack: lostKey.exists(s), inDoubt: s.DoubtsItsDisk(), began: beganKey.get(s)}
 	n.established, n.absent, n.reopened = s.isEstablished(), s.AbsentReplicas(), reopened.lanes(s)
-	for _, node := range s.Accord.Directory().StayingNodes() {
-		if reminders.named(node.Name).exists(s) {
-			n.reminders = append(n.reminders, node.Name)
-		}
-	}
+	n.reminders = slices.DeleteFunc(s.mayRemind(), func(name string) bool { return !s.HasReminded(name) })
 	n.awaitedTaps = slices.DeleteFunc(s.tapsInService(), func(tap string) bool { return !s.AwaitsRecords(tap) })
 	for _, id := range coldSizes.lanes(s) {
 		n.lanes = append(n.lanes, ClosedLane{Lane: id, Epoch: coldEpochs.at(id).get(s), Size: coldSizes.at(id).get(s)})
@@ -82,10 +78,10 @@ func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 		change.Put = append(change.Put, s.noteBegan(began[enough-1])...)
 	}
 	change.Put = append(change.Put, s.inheritDoubt(sources)...)
-	for _, node := range s.Accord.Directory().StayingNodes() {
-		others := slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !slices.Contains(n.reminders, node.Name) })
+	for _, name := range s.mayRemind() {
+		others := slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !slices.Contains(n.reminders, name) })
 		if len(others) >= enough {
-			change.Put = append(change.Put, s.NoteReminder(node.Name).Put...)
+			change.Put = append(change.Put, s.NoteReminder(name).Put...)
 		}
 	}
 	for _, tap := range s.tapsInService() {
@@ -142,4 +138,15 @@ func (s State) inheritDoubt(sources []ColdNotes) (notes []kv.Entry) {
 		}
 	}
 	return notes
+}
+
+// mayRemind names the nodes that a cold start may wait for, with the taps that are retired only from a later epoch.
+func (s State) mayRemind() []string {
+	names := s.tapsInService()
+	for _, n := range s.Accord.Directory().StayingNodes() {
+		if !slices.Contains(names, n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }

@@ -107,7 +107,7 @@ func (s State) RolledBack() (why string, marked bool) { return lostKey.lookup(s)
 func (s State) NoteColdStart(sizes map[wire.LaneID]uint64, absent ...string) kv.Txn {
 	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
 	change.Put = slices.Concat(change.Put, s.beginDoubt(), s.awaitBookmarks(), s.awaitRecords(), noteAbsent(absent...))
-	for _, tap := range s.Accord.Directory().StayingNames(wire.Tap) {
+	for _, tap := range s.tapsInService() {
 		if latest := s.LatestLane(tap); latest > 0 || s.LastSealed() > 0 { // The first start of all is cold too, and puts no lane in doubt.
 			lanes = append(lanes, wire.LaneID{Tap: tap, Number: latest})
 		}
