@@ -12,7 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 )
 
 var (

@@ -15,7 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
-	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 )
 
 // serveFastHTTP is the link's server on fasthttp, with the product's parser. It does only the main

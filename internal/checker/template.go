@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 // A probeTemplate is a request that a checker can send to a link as a probe (probe.go). An operator who
@@ -64,7 +64,7 @@ func readTemplates(name string) (all []probeTemplate, _ error) {
 		}
 		var d probeTemplate
 		err := json.Unmarshal([]byte(line), &d)
-		d.api = probeAPI(slices.Index(probePaths, cmp.Or(d.Path, openaiclient.PathOf(d.Body))))
+		d.api = probeAPI(slices.Index(probePaths, cmp.Or(d.Path, impliedPath(d.Body))))
 		if d.api < 0 {
 			return nil, fmt.Errorf("%s:%d: the path must be one of %s", name, i+1, strings.Join(probePaths, ", "))
 		}
@@ -76,6 +76,14 @@ func readTemplates(name string) (all []probeTemplate, _ error) {
 		all = append(all, d)
 	}
 	return all, nil
+}
+
+// impliedPath returns the path of a template that names none. No body is both a chat and a request for a response.
+func impliedPath(body []byte) string {
+	if _, err := openai.Parse(openai.Responses{}, body, openai.MaxTokens); err == nil {
+		return openai.ResponsesPath
+	}
+	return openai.CompletionsPath
 }
 
 // probeTokens is the most tokens that a made-up probe asks for.

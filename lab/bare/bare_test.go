@@ -10,9 +10,9 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 )
 
 func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/schedule"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 )
 
 // This file is the decoder for the cheat Signal. It is an ordinary client, and uses nothing but what its responses show.

@@ -12,7 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tapseal/tapseal/core/openai"
-	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 	"github.com/tapseal/tapseal/receipt/bodies"
 )
 

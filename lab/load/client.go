@@ -15,7 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 )
 
 // This file sends one scheduled request, called an arrival, and checks its answer. A receipt is the tap's

@@ -26,7 +26,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 )
 
 // A run opens connections in advance, on the assumption that each request lasts for overlap. For example, a link

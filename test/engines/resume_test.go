@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
-	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )

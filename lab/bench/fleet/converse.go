@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bench"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 )
 
 var vocabulary = strings.Fields("river stone bridge music garden window horse winter letter market island engine " +

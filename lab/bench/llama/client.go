@@ -18,9 +18,9 @@ import (
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 	"github.com/tapseal/tapseal/receipt/bodies"
 )
 

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/lab/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
