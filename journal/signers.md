@@ -17,3 +17,13 @@ Twenty bugs came from two questions that each caller answered for itself: whethe
 A test reads the source of the whole module, and fails if a kind has no row, or a fact that verifies under any key needs no second holder. The second rule found [a bug](bugs/replaced-key-gives-a-false-roster.md) at once. No other row changed what verifies.
 
 Four callers have a rule of their own, and say so with `CheckSignedSince`.
+
+## Which terms
+
+`Accord` was both the history and its latest terms, which may begin in months. Its accessors for nodes and rules are gone, and `core/wire/views.go` has what a caller may mean instead: `InForce(epoch)`, `Directory()`, or `Own()` for an accord that stands for one version. `Replicas()` and `Checkers()` cannot change.
+
+The plan had only the first two. But drafting an amendment, and walking through the versions, need one version's own terms. And the directory could not simply include retiring nodes everywhere: new shards must not go to a retiring vault. So it has both lists, under different names.
+
+The calls were converted by rule, with no change of meaning, in one commit. Those that had meant the latest terms were then read one by one. [Five were wrong](bugs/pending-terms-in-five-more-places.md).
+
+`Own()` on a whole accord still gives terms that may be pending, as does `Latest()`. A type of its own for one version would forbid that, but every function that takes the result of `At` would have to change.

@@ -226,10 +226,15 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 	p.probeWith(ctx, link, form, true)
 }
 
+// template returns a request of the given form, which suits the terms that are in force.
+func (p *prober) template(a *wire.Accord, form probeForm) probeTemplate {
+	return pickTemplate(p.templates, form, a.At(p.self.Epoch()), p.models(a))
+}
+
 // probeWith is like probe, for a request of the given form. Unless counts is true, it only looks for a bypass.
 func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm, counts bool) {
 	a := p.self.Accord()
-	template := pickTemplate(p.templates, form, a, p.models(a))
+	template := p.template(a, form)
 	if counts {
 		p.counters.asked(link.Tap, template.form)
 	}

@@ -233,8 +233,8 @@ func (s *sender) noteProxy(link string, response *http.Response) {
 	if stated := statedConnection(response); stated != nil && stated.Verify(a) == nil {
 		s.paths.note(stated.Signer, false, time.Now())
 	}
-	for _, n := range a.Directory().StayingNodes() { // A proxy may drop that statement, or have had it in an earlier response.
-		if n.Role == wire.Tap && n.Public == link && response.StatusCode == http.StatusOK {
+	for _, tap := range a.Directory().NamesSince(wire.Tap, 0) { // A proxy may drop that statement, or have had it in an earlier response.
+		if n, _ := a.Directory().Node(tap); n.Public == link && response.StatusCode == http.StatusOK {
 			s.paths.note(n.Name, false, time.Now())
 		}
 	}

@@ -57,7 +57,7 @@ func (f partyFlags) party(ctx context.Context, roles ...wire.Role) (_ *party, er
 	}
 	var names []string
 	for _, role := range roles {
-		names = append(names, p.accord.Directory().StayingNames(role)...)
+		names = append(names, p.accord.Directory().NamesSince(role, 0)...)
 		if role == operatorRole {
 			names = append(names, accord.OperatorName)
 		}

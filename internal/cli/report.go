@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/console"
 )
 
@@ -26,7 +27,8 @@ func checkReportName(flag, path string) error {
 
 // witnessCautions says if a witness has seen another history, or if an office cannot be asked.
 func witnessCautions(ctx context.Context, self *node.Self) (cautions []string) {
-	conflict, unasked := health.AskAboutWitnesses(ctx, self)
+	sealed, _ := ledger.New(self).LastSealed(ctx) // If that is unknown, retired offices are asked too.
+	conflict, unasked := health.AskAboutWitnesses(ctx, self, sealed+1)
 	if conflict {
 		cautions = append(cautions, "A witness "+console.OtherHistory)
 	}

@@ -27,7 +27,6 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -158,7 +157,8 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	var witnesses []Line
 	if outside != nil {
 		wg.Go(func() {
-			if WitnessInConflict(ctx, outside) {
+			conflict, _ := AskAboutWitnesses(ctx, outside, reached.Sealed+1)
+			if conflict {
 				witnesses = []Line{{"witness", Conflict, "it has seen another history of the epochs; the console names it", witnessAdvice}}
 			}
 		})
@@ -367,13 +367,6 @@ func checkOffice(ctx context.Context, self *node.Self, n wire.Node) State {
 		return Down
 	}
 	return NotChecked // A proxy has answered in its place, perhaps with a page for signing in.
-}
-
-// WitnessInConflict reports whether any office's console answers, and says that a witness has seen another history.
-func WitnessInConflict(ctx context.Context, self *node.Self) bool {
-	return slices.ContainsFunc(self.Accord().Directory().StayingNodes(), func(n wire.Node) bool {
-		return n.Role == wire.Office && consoleSays(ctx, self, n, epochlog.ConflictHeader)
-	})
 }
 
 // hasDamage reports whether a node says that one of its state files is damaged.

@@ -10,12 +10,11 @@ import (
 )
 
 // AskAboutWitnesses reports whether any office says that a witness has seen another history. It also returns the
-// offices that did not answer, since their witnesses may have.
-func AskAboutWitnesses(ctx context.Context, self *node.Self) (conflict bool, unasked []string) {
-	for _, n := range self.Accord().Directory().StayingNodes() {
-		if n.Role != wire.Office {
-			continue
-		}
+// offices that did not answer, since their witnesses may have. It asks those that work in the given epoch, or later.
+func AskAboutWitnesses(ctx context.Context, self *node.Self, epoch uint64) (conflict bool, unasked []string) {
+	directory := self.Accord().Directory()
+	for _, name := range directory.NamesSince(wire.Office, epoch) {
+		n, _ := directory.Node(name)
 		asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 		response, err := askConsole(asking, self, n)
 		cancel()

@@ -88,7 +88,7 @@ func (h *health) answer(question string) bool {
 		return h.worksWithout(other)
 	}
 	if name, ok := strings.CutPrefix(question, ledger.AskWithdrawn); ok {
-		n, _ := h.self.Accord().Directory().StayingNode(name)
+		n, _ := h.self.Accord().Directory().Node(name)
 		return h.local().KeyWithdrawn(n)
 	}
 	switch question {

@@ -87,6 +87,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Clients passed new answers under a tap's key that had been replaced](replaced-key-passes-for-new-answers.md)
 - [Either party could keep a replica's or a checker's stolen key at work](either-party-keeps-a-stolen-key.md)
 - [A lying replica with the office's replaced key could give the checkers a false roster](replaced-key-gives-a-false-roster.md)
+- [Terms that were not yet in force were used in five more places](pending-terms-in-five-more-places.md)
 - [A replaced key still signed dossiers for the office](replaced-key-signs-dossiers.md)
 - [A roster took a new key that its party did not hold](roster-takes-a-key-that-nobody-holds.md)
 - [A replica that was replaced stopped before the others had the amendment](replaced-replica-took-its-amendment-with-it.md)

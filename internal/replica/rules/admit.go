@@ -74,7 +74,7 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		}
 	case evidence.CaseFact: // The office passes on those of the operator and the checkers.
 		signer = caller
-		if n, _ := s.Accord.Directory().StayingNode(caller); n.Role != wire.Office {
+		if n, _ := s.Accord.Directory().Node(caller); n.Role != wire.Office {
 			err = errors.New("only the office files the statements of cases")
 		} else if !s.HasSaved(f.Key()) && caseFacts.count(s) >= evidence.MaxCaseFacts {
 			err = fmt.Errorf("this replica holds %d statements of cases, which is the limit", evidence.MaxCaseFacts)
