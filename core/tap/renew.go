@@ -25,7 +25,7 @@ type renewal struct {
 
 	drawn        uint64    // the last epoch that is drawn
 	drawnAt      time.Time // when that last rose, or the session began
-	backlogUntil time.Time // the vaults may be full until then, because a draw was a whole epoch late
+	backlogUntil time.Time // the vaults may be full until then, because the inspection held up a seal or a draw
 }
 
 // renew brings s.renewal up to date, and asks for the renewals that are due. The caller holds s.mu.
@@ -42,7 +42,10 @@ func (s *session) renew() {
 		r.drawn, r.drawnAt = drawn, time.Now()
 	}
 	if waiting && time.Since(r.drawnAt) > 2*epoch {
-		r.backlogUntil = time.Now().Add(epoch + s.self.Policy().Deadline.Duration)
+		s.expectBacklog(1)
+	}
+	if s.relay.SealAwaitsInspection() { // All that is stored meanwhile is of one epoch, and is held as long as any.
+		s.expectBacklog(2 + time.Duration(s.self.Policy().Hold))
 	}
 	// While the draws stand still, nothing is pruned, and renewals would only fill the vaults sooner.
 	if time.Since(r.at) < renewEvery(epoch) || waiting && time.Since(r.drawnAt) > epoch {
@@ -58,6 +61,14 @@ func (s *session) renew() {
 		}
 	}
 	r.at, r.admitted = time.Now(), s.counters.Admitted
+}
+
+// expectBacklog notes that the vaults may be unable to prune for some epochs and a deadline. The caller holds s.mu.
+func (s *session) expectBacklog(epochs time.Duration) {
+	p := s.self.Policy()
+	if until := time.Now().Add(epochs*p.Epoch.Duration + p.Deadline.Duration); until.After(s.renewal.backlogUntil) {
+		s.renewal.backlogUntil = until
+	}
 }
 
 // noteRenewed takes the gateway's word that it has done the renewal that was asked for.

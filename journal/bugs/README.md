@@ -421,6 +421,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Unended answers counted twice while a draw was overdue](unended-answers-count-twice.md)
 - [An upgrade erased findings of unexplained compute](upgrade-erases-compute-findings.md)
 - [Vaults with no room gave findings of training](vaults-with-no-room-look-like-training.md)
+- [Vaults that filled while a seal waited gave findings of training](waiting-seal-gave-findings-of-training.md)
 - [`verify` did not say why `standing` may forgive an epoch](verify-and-standing-differ-on-a-stall.md)
 - [`verify` exited with 0 for an epoch that was over its budget](verify-passes-over-budget.md)
 - [A finished JSON answer was computed again, and could then fail](whole-json-is-computed-again.md)
