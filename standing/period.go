@@ -73,14 +73,24 @@ func (t Timeline) Between(from, to time.Time) Period {
 func (t Timeline) Latest(length time.Duration) Period {
 	first := t.back(t.last()+1, max(length-1, 0))
 	p := Period{First: first, early: first == 1 && len(t) > 0 && length > t.Age(0)}
-	if sheet := t.At(first); sheet != nil && length >= shortestMonth {
-		month := t.Between(startOfMonth(sheet.Start), time.Time{})
+	if since := t.SureSince(length); !since.IsZero() {
+		month := t.Between(since, time.Time{})
 		p.fixed = month.fixed
 		if month.First == 1 {
 			p.fixed = 1
 		}
 	}
 	return p
+}
+
+// SureSince returns the date from which a reader needs every epoch, to tell whether the bounds of the latest stretch of
+// real time are sure. It returns zero if those cannot be sure anyway. See rule 3 of [Evidence.isSure].
+func (t Timeline) SureSince(length time.Duration) time.Time {
+	sheet := t.At(t.back(t.last()+1, max(length-1, 0)))
+	if sheet == nil || length < shortestMonth {
+		return time.Time{}
+	}
+	return startOfMonth(sheet.Start)
 }
 
 const shortestMonth = 28 * 24 * time.Hour
@@ -96,8 +106,8 @@ func startOfMonth(t time.Time) time.Time {
 //  1. The accord's.
 //  2. A calendar month's, in UTC.
 //  3. That of the latest month or more, if every sample matched from the start of its calendar month. Its bounds then
-//     follow from that month's. This keeps the console's first page sure. It is not tried for other periods, whose
-//     readers seldom have those earlier epochs, and would then disagree.
+//     follow from that month's. This keeps the console's first page sure. It is not tried for other periods, since
+//     every reader must then read those earlier epochs too.
 func (e Evidence) isSure() bool {
 	p := e.Period
 	if p.First <= 1 || p.fixed == p.First {

@@ -121,20 +121,15 @@ func (c periodFlags) judge(ctx context.Context) (*judgement, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.Last > 0 {
-		from = time.Now().Add(-time.Duration(c.Last))
-	}
+	span := recount.Span{From: from, To: to, Last: time.Duration(c.Last)}
 	self, err := c.Self()
 	if err != nil {
 		return nil, err
 	}
-	reader := c.Reader(self)
-	s, reading, err := reader.Judge(ctx, from, to)
+	reader, from := c.Reader(self), span.Start(time.Now())
+	s, reading, err := reader.JudgeSpan(ctx, span)
 	if err != nil {
 		return nil, err
-	}
-	if c.Last > 0 {
-		s = reading.Standing(self.Accord(), from, reading.Doubt(time.Now()))
 	}
 	return &judgement{s, from, to, self.Accord(), reading, self, reader}, nil
 }

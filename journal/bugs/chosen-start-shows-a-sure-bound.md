@@ -18,6 +18,7 @@ The console's first page shows the last 30 days, which would never have been sur
 | **Inherit the bound of its calendar month** | Chosen |
 
 If no sample failed between a month's start and the window's, the window has the same failures as the run from the month's start, and no more expected ones. So that run's bound covers it, for every such window at once.
-This is true of any period. But a short reading or a dossier lacks the earlier epochs, so readers would disagree about ordinary periods. It is used only for the latest 28 days or more.
+This is true of any period. But every reader must then have the earlier epochs, so it is used only for the latest 28 days or more.
+At first only the console and the register had them, and `standing --last 30d` called unsure what they called sure. A reading or a dossier of such a period now begins with its month, which at most doubles it. An exporter that leaves those epochs out only loses the sure bound.
 
-**Test.** `TestOnlyAStartThatWasFixedInAdvanceGivesASureBound`, in `internal/office/console`, and `TestTheCommandsGiveNoSureBoundForAChosenStart`, in `test/standing`.
+**Test.** `TestOnlyAStartThatWasFixedInAdvanceGivesASureBound`, in `internal/office/console`, and `TestTheCommandsGiveNoSureBoundForAChosenStart`, in `test/standing`. `TestEveryReaderIsAsSureOfTheLastThirtyDays` compares two readers.

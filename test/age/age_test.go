@@ -72,6 +72,21 @@ func TestAReadingCostsItsPeriodAndClaimsNothingOfTheRest(t *testing.T) {
 	})
 }
 
+func TestEveryReaderIsAsSureOfTheLastThirtyDays(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		h, month := newHistory(t, 70*24, 1, 1, false), recount.Span{Last: 30 * day}
+		_, whole := h.judge(t, time.Time{}, time.Time{})
+		want := whole.Assess(h.Accord, whole.Period(month, time.Now()), "")
+		got, short, err := recount.NewReader(h.Self("office-0"), "").JudgeSpan(t.Context(), month)
+		if err != nil || want.Claims.Answers.Unsure || short.Range.Skip == 0 {
+			t.Fatalf("this shows nothing: %v", err)
+		}
+		if got.Claims.Answers != want.Claims.Answers {
+			t.Errorf("the whole life's reader claims %+v, and the period's %+v", want.Claims.Answers, got.Claims.Answers)
+		}
+	})
+}
+
 func TestAShortOutageLongAgoIsCountedAndSpoilsNothing(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		h := newHistory(t, 30, 2, 4, false)

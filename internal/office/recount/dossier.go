@@ -56,7 +56,7 @@ func (d *Dossier) period() standing.Period { return d.Reading.Period(d.Span, d.R
 // WriteDossier writes the dossier of a span, and returns what [ReadDossier] will make of it. After an error, what was
 // written is of no use.
 func (r *Reader) WriteDossier(ctx context.Context, to io.Writer, span Span) (*Dossier, error) {
-	start, err := r.startOf(ctx, span.Start(time.Now()), span.To)
+	start, err := r.startOf(ctx, span)
 	if err != nil {
 		return nil, err
 	}

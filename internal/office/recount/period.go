@@ -22,7 +22,11 @@ import (
 // Period makes a first reading, of the epochs that a period needs. Either end may be zero, as in [Reading.StandingBetween].
 // [Reader.Next] keeps it up to date, and [Reader.Earlier] extends it.
 func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, error) {
-	start, err := r.startOf(ctx, from, to)
+	return r.readSpan(ctx, Span{From: from, To: to})
+}
+
+func (r *Reader) readSpan(ctx context.Context, span Span) (*Reading, error) {
+	start, err := r.startOf(ctx, span)
 	if err != nil {
 		return r.orSaved(ctx, new(Reading), err)
 	}
@@ -30,7 +34,8 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 }
 
 // startOf returns a reading that has no epochs yet, and whose Range has those that a period needs.
-func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, error) {
+func (r *Reader) startOf(ctx context.Context, span Span) (*Reading, error) {
+	from, to := span.Start(time.Now()), span.To
 	if from.IsZero() && to.IsZero() {
 		return new(Reading), nil
 	}
@@ -62,6 +67,9 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 		period := timeline.Between(from, to)
 		if to.IsZero() { // The caller may count back from now, by later watches that differ a little.
 			period.First = min(period.First, timeline.Latest(time.Since(from)+evidence.LongestStall).First)
+		}
+		if since := timeline.SureSince(time.Since(from) + evidence.LongestStall); span.Last > 0 && !since.IsZero() {
+			period.First = min(period.First, timeline.Between(since, time.Time{}).First)
 		}
 		timesheets, verdicts := timeline.Needs(r.self.Accord(), period)
 		if timesheets <= start.Observed.Skipped {

@@ -373,9 +373,19 @@ func (r *Reading) Assess(a *wire.Accord, p standing.Period, doubt string) standi
 
 // Judge reads a period between two dates, and judges it.
 func (r *Reader) Judge(ctx context.Context, from, to time.Time) (standing.Standing, *Reading, error) {
-	reading, err := r.Period(ctx, from, to)
+	return r.JudgeSpan(ctx, Span{From: from, To: to})
+}
+
+// JudgeSpan is like [Reader.Judge], for any span. The last stretch is counted back from when the reading began.
+func (r *Reader) JudgeSpan(ctx context.Context, span Span) (standing.Standing, *Reading, error) {
+	began := time.Now()
+	reading, err := r.readSpan(ctx, span)
 	if err != nil {
 		reading = new(Reading)
 	}
-	return reading.StandingBetween(r.self.Accord(), from, to, reading.Doubt(time.Now())), reading, err
+	now := time.Now()
+	if span.Last > 0 {
+		span.Last += now.Sub(began)
+	}
+	return reading.Assess(r.self.Accord(), reading.Period(span, now), reading.Doubt(now)), reading, err
 }
