@@ -11,6 +11,9 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A Disk is a flat folder of files. It is safe for concurrent use.
@@ -129,15 +132,27 @@ func WriteUnsynced(d Disk, name string, data []byte) error {
 
 // SyncAll makes the present content and name of every file durable. A file that was copied into
 // the folder, for example from a backup, may so far be only in the page cache.
+//
+// A backlog leaves a file for each epoch, so many files are synced side by side. A few are synced in order.
 func SyncAll(d Disk) error {
 	files, err := d.List()
 	if err != nil {
 		return err
 	}
-	for _, file := range files {
-		if err := d.Sync(file); err != nil {
-			return err
-		}
+	const leastShare, mostShares = 32, 64
+	var syncing errgroup.Group
+	for share := range slices.Chunk(files, max(leastShare, len(files)/mostShares+1)) {
+		syncing.Go(func() error {
+			for _, file := range share {
+				if err := d.Sync(file); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := syncing.Wait(); err != nil {
+		return err
 	}
 	return d.SyncNames()
 }

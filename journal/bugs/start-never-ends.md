@@ -8,6 +8,8 @@
 
 **Fix.** A source that has failed three attempts is passed over as if silent. Slots are closed 1,024 to a call, with one sync. Likewise, a complaint that keeps failing no longer holds up the others.
 
+It came back in another form: a start synced each of its files in turn, and a backlog leaves one for each epoch. With 408 files and syncs of 0.3 s, the long test failed. Many files are now synced side by side.
+
 **Cost.** None.
 
 **Test.** `TestASourceThatAnswersAndCannotHelpKeepsNoReplicaOut` and `TestAReplicaStartsOnSlowDisksWhateverTheBacklog`.
