@@ -47,17 +47,18 @@ type conn struct {
 	stream     *rpc.Stream
 	drop       context.CancelCauseFunc // closes the connection
 	pending    chan struct{}           // signalled when batch has something to send
-	stranded   chan struct{}           // signalled when the gateway says that its vaults are too few
+	stranded   chan struct{}           // see wakeStranded
 	committing chan *commit            // frames that wait for the replicas, in order
 	room       *semaphore.Weighted     // of maxWaiting
 
-	heard    atomic.Int64           // when the gateway last spoke, as time since the session started
-	awaited  atomic.Int64           // for how long receive has waited for it to speak again, or notListening; see dropIfSilent
-	gather   atomic.Int64           // the time that the gateway would like between batches, or 0
-	refusing atomic.Bool            // the gateway says that it cannot take requests now
-	seedless atomic.Bool            // nor seeds
-	lacks    atomic.Pointer[[]byte] // the digests of the profiles for which it says that it has no engine; nil if there are none
-	awaits   atomic.Pointer[[]byte] // those of them whose engines are being restarted
+	heard     atomic.Int64           // when the gateway last spoke, as time since the session started
+	awaited   atomic.Int64           // for how long receive has waited for it to speak again, or notListening; see dropIfSilent
+	gather    atomic.Int64           // the time that the gateway would like between batches, or 0
+	refusing  atomic.Bool            // the gateway says that it cannot take requests now
+	saysStuck atomic.Bool            // and that even a refusal would wait for its vaults
+	seedless  atomic.Bool            // nor seeds
+	lacks     atomic.Pointer[[]byte] // the digests of the profiles for which it says that it has no engine; nil if there are none
+	awaits    atomic.Pointer[[]byte] // those of them whose engines are being restarted
 
 	// capacity is how many open exchanges the gateway can take. Only its first message counts, so that it cannot
 	// claim to be full whenever it likes.
@@ -189,9 +190,10 @@ func (c *conn) receive(ctx context.Context) error {
 			heard += link.UnusedPause
 		}
 		c.heard.Store(int64(heard))
-		c.refusing.Store(msg.Refusing)
-		if msg.Stuck {
-			sleep.Wake(c.stranded)
+		began := !c.refusing.Swap(msg.Refusing) && msg.Refusing
+		c.saysStuck.Store(msg.Stuck)
+		if msg.Stuck || began {
+			c.session.wakeStranded()
 		}
 		c.seedless.Store(msg.Refusing && !msg.TakesSeeds)
 		c.gather.Store(int64(msg.GatherMs) * int64(time.Millisecond))

@@ -149,7 +149,12 @@ func (s *session) whyRefusing() (wire.Refusal, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ticker != nil && !s.health.serving || s.ticker == nil && !s.hasGateway() {
+	serving := s.health.serving
+	if s.ticker == nil { // A gateway that only lacks engines has its own line in "tapseal status".
+		c := s.pick(nil)
+		serving = c != nil && !c.refusing.Load()
+	}
+	if !serving {
 		return wire.GatewaysAreAway, errNoGateway
 	}
 	return "", nil

@@ -126,7 +126,6 @@ type exchange struct {
 	inOpen     *list.Element     // its element of session.open; nil once it has its record
 	request    *link.Exchange    // nil unless it may yet be resumed
 	crashed    bool              // it has outlived one gateway that gave no warning
-	latecomer  bool              // it crossed its gateway's news that the vaults had failed
 	accepted   bool              // an engine has taken its credentials, though it may have no output yet
 	promised   bool              // when it was moved, its client had had text or a keep-alive
 	refusals   uint8             // how often a gateway has had no room to resume it

@@ -51,15 +51,28 @@ func (s *session) refuseLatecomers(exchanges []*exchange) {
 	}
 }
 
+// wakeStranded has the connections whose vaults are too few look at their latest calls. It is called whenever a gateway
+// says that, or begins to refuse, since those calls may have been waiting to move to it.
+func (s *session) wakeStranded() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.conns {
+		if c.saysStuck.Load() {
+			sleep.Wake(c.stranded)
+		}
+	}
+}
+
 // cancelLatecomers returns the exchanges that crossed the news of the vaults' failure, unless another gateway will take them.
 // They end as the operator's refusals, since only its word shows that failure. Older ones wait for the vaults.
 func (c *conn) cancelLatecomers() (late []*exchange) {
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
-	stay := !c.canMoveCalls() // This may change by the gateway's next word, as the others find the same failure.
+	if c.canMoveCalls() {
+		return nil
+	}
 	for _, x := range c.open {
-		x.latecomer = x.latecomer || time.Since(x.admitted) < 2*link.HeartbeatInterval
-		if stay && x.latecomer && x.size == 0 && !x.isSeed() {
+		if x.size == 0 && !x.isSeed() && time.Since(x.admitted) < 2*link.HeartbeatInterval {
 			x.cancelLocked(wire.Unavailable)
 			late = append(late, x)
 		}

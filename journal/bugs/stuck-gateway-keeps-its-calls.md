@@ -18,6 +18,6 @@
 
 **Cause.** Two fixes met. A later one had the tap give up the calls that crossed the gateway's news, so that their clients could try elsewhere. A call that is given up frees its request, but stays open, since the gateway cannot store its end. The rule above then found a call that it could not resume, and kept the connection. A client that hung up did the same. The first test had one call, so it met neither.
 
-**Fix.** One function, `canMoveCalls`, now decides both. It passes over cancelled calls. While it holds, the latest calls are not given up either, but move with the rest. A first version decided that only once. If all the gateways had lost their vaults, and the others had yet to say so, those calls then waited for 30 s, which `TestARequestThatComesAsTheVaultsFailIsRefusedPromptly` caught.
+**Fix.** One function, `canMoveCalls`, now decides both. It passes over cancelled calls. While it holds, the latest calls are not given up either, but move with the rest. A first version decided that only once. If all the gateways had lost their vaults, and the others had yet to say so, those calls then waited for 30 s, which `TestARequestThatComesAsTheVaultsFailIsRefusedPromptly` caught. A second refused them at the gateway's next word, a second later, which `TestStreamsWaitTwentySecondsForVaults` caught. Now the tap looks again when any gateway begins to refuse. A call that is no longer new by then waits with the older ones.
 
 **Test.** `TestABusyGatewayThatLosesItsVaultsFailsNoCallAndHoldsNoneForLong`. Without the fix, 29 of its 200 calls failed, and one took 30 s.
