@@ -49,7 +49,7 @@ func (p Period) coverageFindings(a *wire.Accord, findings []*evidence.Finding) (
 		case !p.Has(f) && !(f.Cause == evidence.RecordsLost && f.Count > 0 && p.Includes(f.Count)): // Its tap may have come back late.
 		case f.Kind() == "concealment":
 			concealed = append(concealed, f.Subject)
-		case n.Role != wire.Tap && f.Cause != evidence.ReceiptUnproven:
+		case n.Role != wire.Tap && f.Cause != evidence.ReceiptUnproven && f.Cause != evidence.RecordsLost:
 			// not about a link, or about one that an amendment retired, which is expected to be silent
 		case f.Cause != evidence.TapSilent || !explained[lane] || concealedLater[lane]:
 			subjects[f.Cause] = append(subjects[f.Cause], f.Subject)

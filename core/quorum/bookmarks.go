@@ -16,7 +16,7 @@ import (
 const BookmarksFile = "bookmarks"
 
 // maxBookmark is more than one takes with the most lanes that can be open.
-const maxBookmark = 128 << 10
+const maxBookmark = 256 << 10
 
 // bookmarks are by the replica's name. Their bytes are never changed.
 type bookmarks map[string][]byte

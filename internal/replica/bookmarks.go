@@ -31,7 +31,7 @@ type bookmark struct {
 // facts: a bookmark that a crash loses was never shown.
 func (g *guard) makeBookmark(ctx context.Context, state rules.State) error {
 	last := g.bookmark.Load()
-	for due := sleep.NextBeat(quorum.PollHold); due != nil && last.signed != nil && state.Pledged() <= last.count; state = g.local() {
+	for due := sleep.NextBeat(quorum.PollHold); due != nil && last.signed != nil && !state.WantsBookmark(last.count); state = g.local() {
 		select {
 		case <-state.View.Changed():
 		case <-due:
@@ -79,11 +79,10 @@ func (g *guard) takeBookmark(holder string, held *recovery.Bookmark) error {
 	return g.lost()
 }
 
-// hasTakenBookmark reports whether that is synced, so that the node may be given another. After a crash, a later bookmark would
-// otherwise pass for one from before the cold start.
-func (g *guard) hasTakenBookmark(holder string) bool {
+// mayGive reports whether a node that holds a bookmark with some count should be given b instead.
+func (g *guard) mayGive(b *bookmark, holder string, held uint64) bool {
 	synced := rules.State{View: g.store.Synced()}
-	return synced.View != nil && !synced.AwaitsBookmark(holder)
+	return b.count > held && synced.View != nil && synced.MayReplaceBookmark(holder, b.count) && g.local().MayReplaceBookmark(holder, b.count)
 }
 
 // sureSizes returns the size of each lane, or an error if the lanes cannot tell.
@@ -109,7 +108,10 @@ func (g *guard) settleOwed() error {
 	if err := g.saveOwn(lost...); err != nil {
 		return err
 	}
-	g.change(func(rules.State) kv.Txn { return settled })
+	g.change(func(now rules.State) kv.Txn {
+		grown := func(e kv.Entry) bool { held, _ := now.View.Get(e.Key); return held.Revision > state.View.Revision() }
+		return kv.Txn{Put: slices.DeleteFunc(settled.Put, grown)} // The next call settles those.
+	})
 	return nil
 }
 

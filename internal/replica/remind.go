@@ -127,8 +127,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 			}
 		}
 	}
-	mayHave := req.Bookmark != nil && s.guard.hasTakenBookmark(caller.Name)
-	isNews := func(b *bookmark) bool { return mayHave && b.count > word.Holds }
+	isNews := func(b *bookmark) bool { return req.Bookmark != nil && s.guard.mayGive(b, caller.Name, word.Holds) }
 	last := s.guard.bookmark.Load()
 	if req.Nonce != notice.nonce || s.local().DoubtsItsDisk() || isNews(last) {
 		notice = nil

@@ -10,4 +10,6 @@
 
 If the tap is away at the seal, it may yet bring them, so the finding comes later. Our first version then let the epoch that had lost them pass, once the tap's gap was explained. The finding now names that epoch, and the standing counts it there.
 
-**Test.** `TestRestoringEveryReplicaAndTapByTwoSecondsGivesAFinding` and `TestAnEpochThatHasLostRecordsNeverPassesThoughItsTapReturnsLater` each failed without their fix. `TestAPowerCutNeverLooksLikeARestore` guards the other side.
+An independent test then hid the loss again, by repeating the restore before the tap had started, or by replacing the disks in turn. Only the replicas' disks had noted what was owed, and their new bookmarks had replaced those that showed it. Each bookmark now repeats it. It also found that the standing ignored the finding once the tap was retired, as it does those of a silent tap.
+
+**Test.** `TestRetiringARestoredTapHidesNoLostRecords`, `TestRecordsStayOwedThoughTheReplicasDisksChangeAgain`, `TestRestoringEveryReplicaAndTapByTwoSecondsGivesAFinding` and `TestAnEpochThatHasLostRecordsNeverPassesThoughItsTapReturnsLater` each failed without their fix. `TestAPowerCutNeverLooksLikeARestore` guards the other side.

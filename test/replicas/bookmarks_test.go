@@ -402,3 +402,56 @@ func (c *testCluster) withdrawalOf(name string) *evidence.Withdrawal {
 	c.As(name).Sign(w)
 	return w
 }
+
+// The replicas have noticed that they lack records, and are waiting for the tap, when their own notes of that are lost.
+func TestRecordsStayOwedThoughTheReplicasDisksChangeAgain(t *testing.T) {
+	longUnderRace(t)
+	for name, change := range map[string]func(c *testCluster, restore func()){
+		"the restore is repeated": func(c *testCluster, restore func()) {
+			restore()
+			c.Restart("replica")
+		},
+		"each gets a new disk": func(c *testCluster, _ func()) {
+			for _, name := range c.Names("replica") {
+				c.Wipe(name)
+				c.Restart(name)
+				c.WaitReady(name)
+				time.Sleep(2 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+				time.Sleep(2 * time.Second)
+				restore := c.backUpAll("replica", "tap")
+				time.Sleep(3 * time.Second)
+				restore()
+				c.Restart("replica")
+				c.WaitReady("replica")
+				change(c, restore)
+				c.Restart("tap")
+				c.waitRecordsLost("tap-0")
+			})
+		})
+	}
+}
+
+func TestRetiringARestoredTapHidesNoLostRecords(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=2", "--vaults=3", "--samples=2", "--epoch=8s", "--policy=probe=1s", "--policy=gap_budget=1h")
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll("replica", "tap-1")
+		time.Sleep(2 * time.Second)
+		restore()
+		c.Restart("replica")
+		c.WaitReady("replica")
+		from := c.Amend(c.Retire("tap-1"))
+		c.waitRecordsLost("tap-1")
+		c.WaitClosed(from)
+		if s := c.Standing(); !strings.Contains(s.Claims.Coverage.Because, "may have lost answers") {
+			t.Errorf("coverage is %s: %s", s.Claims.Coverage.State, s.Claims.Coverage.Because)
+		}
+	})
+}

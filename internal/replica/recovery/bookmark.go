@@ -19,10 +19,24 @@ type Bookmark struct {
 	Origin uint64
 	// Count rises with each bookmark. It is synced together with the facts, and so with all that the replica has cosigned.
 	Count uint64
-	// Chain counts the seals and amendments for which the replica could no longer cosign a rival.
+	// Chain counts the seals and amendments for which the replica could no longer cosign a rival, now or before a restore.
 	Chain uint64
 	// Lanes are the open ones that had any records.
 	Lanes []LaneEnd
+	// Owed is what earlier bookmarks had, and the disk lacked. This one takes their place, so it must not forget that.
+	Owed []Debt
+}
+
+// A Debt is the end of a lane that a bookmark has named, and that its replica then lacked.
+type Debt struct {
+	LaneEnd
+	Epoch uint64 // that was open when the disk went back
+}
+
+// Code encodes or decodes it.
+func (d *Debt) Code(c *canon.Coder) {
+	d.LaneEnd.code(c)
+	c.U64(&d.Epoch)
 }
 
 // A LaneEnd says how many records of a lane a replica had.
@@ -32,8 +46,7 @@ type LaneEnd struct {
 	Size uint64
 }
 
-// Code encodes or decodes it.
-func (e *LaneEnd) Code(c *canon.Coder) {
+func (e *LaneEnd) code(c *canon.Coder) {
 	e.Lane.Code(c)
 	c.Fixed(e.Tag[:])
 	c.U64(&e.Size)
@@ -43,7 +56,8 @@ func (b *Bookmark) code(c *canon.Coder) {
 	c.U64(&b.Origin)
 	c.U64(&b.Count)
 	c.U64(&b.Chain)
-	canon.List(c, &b.Lanes, (*LaneEnd).Code)
+	canon.List(c, &b.Lanes, (*LaneEnd).code)
+	canon.List(c, &b.Owed, (*Debt).Code)
 }
 
 // Sign returns the bookmark as other nodes keep it.

@@ -19,26 +19,32 @@ import (
 //  2. A count that the disk had not reached. The replica may have forgotten a cosignature, so it waits for any replica
 //     that is absent. If the bookmark has a later seal or amendment, it waits for every tap and vault too.
 //  3. Records that the replica lacks. They are owed. Any that the other replicas and the tap do not bring back are lost,
-//     which gives a finding.
+//     which gives a finding. Later bookmarks repeat what is owed, so that no change of disks meanwhile hides it.
 //
 // For example, every replica and a tap are put back by two seconds. The checkers' bookmarks say that its lane had 510
 // records, and the disks have 500. The tap has no more either, so each replica measures that records are lost.
 
-// A debt is the end of a lane that a bookmark has named, and that the replica lacked.
+// A debt is a [recovery.Debt] as its replica notes it.
 type debt struct {
-	recovery.LaneEnd
-	epoch uint64 // that was open when the disks went back
+	recovery.Debt
+	settledIn uint64 // the epoch in which its records came back or were measured as lost, or 0
 }
 
 func (d *debt) code(c *canon.Coder) {
-	d.LaneEnd.Code(c)
-	c.U64(&d.epoch)
+	d.Debt.Code(c)
+	c.U64(&d.settledIn)
 }
 
 // NextBookmark returns the change that raises the count, and the bookmark that may go out once that is synced, with the
 // lanes. The count is no lower than ledger time, so that it does not start again on a disk that was empty.
 func (s State) NextBookmark(size func(wire.LaneID) uint64) (*recovery.Bookmark, kv.Txn) {
-	b := &recovery.Bookmark{Origin: s.Origin(), Count: max(countKey.get(s)+1, uint64(s.Now())), Chain: s.chainPledged()}
+	b := &recovery.Bookmark{Origin: s.Origin(), Count: max(countKey.get(s)+1, uint64(s.Now()))}
+	b.Chain = max(s.chainPledged(), forgotKey.get(s))
+	for d := range owed.values(s) {
+		if d.settledIn == 0 || d.settledIn > s.LastSealed() { // Until that seal, another restore could undo the settling.
+			b.Owed = append(b.Owed, d.Debt)
+		}
+	}
 	for _, id := range s.OpenLanes() {
 		if claim, records := s.LaneClaim(id), size(id); claim != nil && records > 0 {
 			b.Lanes = append(b.Lanes, recovery.LaneEnd{Lane: id, Tag: claim.Tag(), Size: records})
@@ -95,39 +101,70 @@ func (s State) IsBehind(holder string, b *recovery.Bookmark) bool {
 	return b != nil && (b.Count > countKey.get(s) || unreached > 0 && b.Count >= unreached)
 }
 
-// TakeBookmark returns the change that follows from the bookmark which a node holds, or from its holding none. The node
-// may be given another once that is synced.
+// TakeBookmark returns the change that follows from the bookmark which a node holds, or from its holding none.
 func (s State) TakeBookmark(holder string, b *recovery.Bookmark, size func(wire.LaneID) uint64) (change kv.Txn) {
-	if b != nil && b.Count > countKey.get(s) { // Later bookmarks must be later than this one.
-		change = put(countKey.entry(b.Count))
+	first := s.AwaitsBookmark(holder)
+	if first {
+		change = put(unchecked.named(holder).entry(0))
 	}
-	if !s.AwaitsBookmark(holder) {
-		return change
-	}
-	change.Put = append(change.Put, unchecked.named(holder).entry(0))
 	if b == nil {
 		return change
 	}
-	if s.FoundedBefore(b.Origin) {
+	if first && s.FoundedBefore(b.Origin) {
 		return RecordRollback(SecondGenesis)
 	}
-	if s.IsBehind(holder, b) {
-		change.Put = append(change.Put, behindKey.entry("yes"))
+	count, debts := max(b.Count, countKey.get(s)), slices.Clone(b.Owed) // Those count on a disk that was only replaced, too.
+	if count > countKey.get(s) {                                        // Later bookmarks must be later than this one.
+		change.Put = append(change.Put, countKey.entry(count))
 	}
-	if b.Chain > s.chainPledged() {
-		change.Put = append(change.Put, forgotKey.entry("yes"))
+	var missing []kv.Entry
+	if first {
+		if s.IsBehind(holder, b) {
+			change.Put = append(change.Put, behindKey.entry("yes"))
+		}
+		if b.Chain > max(s.chainPledged(), forgotKey.get(s)) {
+			missing = append(missing, forgotKey.entry(b.Chain))
+		}
+		for _, end := range b.Lanes {
+			if !s.hasEnded(end.Lane) { // A seal may close a lane below records that were never committed.
+				debts = append(debts, recovery.Debt{LaneEnd: end, Epoch: s.coldEpochOf(end.Lane)})
+			}
+		}
 	}
-	for _, end := range b.Lanes {
-		// A seal may close a lane below records that were never committed.
-		if _, closed := s.Closed(end.Lane); closed || !s.lacksRecords(end, size) || end.Size <= owed.at(end.Lane).get(s).Size {
-			continue
-		}
-		change.Put = append(change.Put, owed.at(end.Lane).entry(debt{end, s.coldEpochOf(end.Lane)}))
-		if !s.HasReminded(end.Lane.Tap) { // The copy is from before this replica had heard of the tap.
-			change.Put = append(change.Put, s.AwaitRecordsOf(end.Lane.Tap).Put...)
-		}
+	missing = append(missing, s.noteDebts(debts, size)...)
+	if len(missing) > 0 {
+		change.Put = append(append(change.Put, missing...), leastKey.entry(count+1))
 	}
 	return change
+}
+
+// noteDebts returns the notes of those that are news, and whose records this replica lacks.
+func (s State) noteDebts(debts []recovery.Debt, size func(wire.LaneID) uint64) (notes []kv.Entry) {
+	slices.SortFunc(debts, func(x, y recovery.Debt) int { return cmp.Compare(x.Size, y.Size) }) // A lane's last note stays.
+	for _, d := range debts {
+		if d.Size <= owed.at(d.Lane).get(s).Size || !s.lacksRecords(d.LaneEnd, size) {
+			continue
+		}
+		notes = append(notes, owed.at(d.Lane).entry(debt{Debt: d}))
+		if !s.HasReminded(d.Lane.Tap) { // The copy is from before this replica had heard of the tap.
+			notes = append(notes, s.AwaitRecordsOf(d.Lane.Tap).Put...)
+		}
+	}
+	return notes
+}
+
+// MayReplaceBookmark reports whether a node may be given a bookmark with some count in place of its own. s must be synced.
+// After a crash, the new one could otherwise pass for one from before the cold start, or what the old one showed be lost.
+func (s State) MayReplaceBookmark(holder string, count uint64) bool {
+	return !s.AwaitsBookmark(holder) && count >= leastKey.get(s)
+}
+
+// WantsBookmark reports whether something waits for a later bookmark than one with some count.
+func (s State) WantsBookmark(count uint64) bool { return max(s.Pledged(), leastKey.get(s)) > count }
+
+// hasEnded reports whether a seal has closed a lane.
+func (s State) hasEnded(id wire.LaneID) bool {
+	return id.Number <= s.LatestLane(id.Tap) && !s.IsOpen(id)
 }
 
 // coldEpochOf returns the epoch that was open at a lane's last cold start, or else the one that is open now.
@@ -139,6 +176,8 @@ func (s State) lacksRecords(end recovery.LaneEnd, size func(wire.LaneID) uint64)
 	held := size(end.Lane)
 	if closed, ok := s.Closed(end.Lane); ok {
 		held = closed.Size
+	} else if s.hasEnded(end.Lane) { // The epoch that says where is lost.
+		return false
 	}
 	tagged := func(claim *wire.LaneClaim) bool { return claim != nil && claim.Tag() == end.Tag }
 	return held < end.Size || !slices.ContainsFunc(s.claims(end.Lane), tagged)
@@ -147,7 +186,7 @@ func (s State) lacksRecords(end recovery.LaneEnd, size func(wire.LaneID) uint64)
 // MayOweRecords reports false if [State.SettleOwed] would have nothing to do.
 func (s State) MayOweRecords() bool {
 	for end := range owed.values(s) {
-		if end.Size > 0 {
+		if end.settledIn == 0 {
 			return true
 		}
 	}
@@ -158,13 +197,13 @@ func (s State) MayOweRecords() bool {
 // after which they are owed no longer.
 func (s State) SettleOwed(replica string, size func(wire.LaneID) uint64) (lost []wire.Fact, change kv.Txn) {
 	for end := range owed.values(s) {
-		if end.Size == 0 || s.AwaitsRecords(end.Lane.Tap) || s.LacksAReplica() {
+		if end.settledIn > 0 || s.AwaitsRecords(end.Lane.Tap) || s.LacksAReplica() {
 			continue
 		}
 		if s.lacksRecords(end.LaneEnd, size) {
-			lost = append(lost, s.measureLostRecords(end.Lane, end.epoch, replica)...)
+			lost = append(lost, s.measureLostRecords(end.Lane, end.Epoch, replica)...)
 		}
-		change.Put = append(change.Put, owed.at(end.Lane).entry(debt{LaneEnd: recovery.LaneEnd{Lane: end.Lane}}))
+		change.Put = append(change.Put, owed.at(end.Lane).entry(debt{end.Debt, s.LastSealed() + 1}))
 	}
 	for _, id := range reopened.lanes(s) {
 		if s.wasUsedTwice(id) && s.HasExhibit(id, evidence.LaneForked) {

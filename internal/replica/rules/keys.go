@@ -134,12 +134,15 @@ var (
 	pledgedKey = key[uint64]{own + "pledged", expiredKey.codec}
 
 	// unchecked/NODE holds the first count that the disk had not reached at a cold start, until the node has handed its
-	// bookmark back, and then 0. behind is "yes" if some node's had reached it, and forgot if it had more of the chain.
+	// bookmark back, and then 0. behind is "yes" if some node's had reached it. forgot holds the most that one had of the chain, if the disk had less.
 	unchecked = prefix[uint64]{own + "unchecked/", expiredKey.codec}
 	behindKey = key[string]{own + "behind", text}
-	forgotKey = key[string]{own + "forgot", text}
+	forgotKey = key[uint64]{own + "forgot", expiredKey.codec}
 
-	// owed/TAP/LANE says what a bookmark had of a lane that now has less. The size is 0 once that is settled.
+	// least holds the count of the first bookmark that has all that earlier ones have shown to be missing.
+	leastKey = key[uint64]{own + "least", expiredKey.codec}
+
+	// owed/TAP/LANE says what a bookmark had of a lane that now has less. It stays once that is settled.
 	owed = byLane(own+"owed/", record((*debt).code))
 
 	// absent/REPLICA is "yes" while that replica is awaited, and reopened/TAP/LANE is there if the lane was claimed meanwhile.

@@ -16,7 +16,7 @@ import (
 // for it, and no epoch ends before that.
 func (s State) Recovery(said func(name string) recovery.Word, size func(wire.LaneID) uint64) *recovery.View {
 	v := &recovery.View{Notes: recovery.Notes{
-		Founding: s.isFounding(), Behind: behindKey.get(s) != "", ForgotChain: forgotKey.get(s) != "",
+		Founding: s.isFounding(), Behind: behindKey.get(s) != "", ForgotChain: forgotKey.get(s) > 0,
 		Halted: s.AwaitsReminders(), InDoubt: s.DoubtsItsDisk(), DoubtedFor: s.Now() - s.timeOf(coldAt),
 		HasPast: s.LastSealed() > 0 || coldSizes.any(s), Sealed: s.LastSealed(), Pledged: s.Pledged(),
 	}}
@@ -49,7 +49,7 @@ func (s State) beginDoubt() []kv.Entry {
 	if s.DoubtsItsDisk() {
 		return nil
 	}
-	return []kv.Entry{s.stamp(coldAt), behindKey.entry(""), forgotKey.entry("")}
+	return []kv.Entry{s.stamp(coldAt), behindKey.entry(""), forgotKey.entry(0)}
 }
 
 // EndDoubt returns the change that ends it.
