@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -79,7 +82,30 @@ func (a *action) replaceKeys() {
 		if roleOf(names[0]) == "office" {
 			names = a.Names("office")
 		}
+		if len(names) == 1 && evidence.WithdrawsItself(wire.Role(roleOf(names[0]))) && a.Accord().AmendmentCount()%2 == 0 {
+			a.withdrawAndReplace(names[0])
+			return
+		}
 		a.amend("replace the key of "+list(names), names, a.NewKey(names...))
+	}
+}
+
+// withdrawAndReplace has a replica's or a checker's key withdraw itself. The parties later replace it, whatever else is wrong.
+// Such a replica is not away, since taps still write to it.
+func (a *action) withdrawAndReplace(name string) {
+	if !a.take(name) || roleOf(name) == "replica" && !a.take(replicaData) {
+		return
+	}
+	w := &evidence.Withdrawal{Node: name, NodeKey: a.Node(name).Key}
+	wire.Sign(a.Accord(), w, name, a.Secrets(name).SigningKey())
+	defer a.begin([]string{name}, "withdraw the key of %s, and replace it", name)()
+	_ = a.Ledger().Save(a.storm, w) // After a failure it may spread all the same.
+	sleep.For(a.storm, around(a.rng, a.length))
+	for a.Node(name).Key == w.NodeKey {
+		_, err := a.ForceAmend(a.NewKey(name))
+		if err != nil {
+			time.Sleep(time.Second)
+		}
 	}
 }
 

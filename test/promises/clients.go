@@ -62,6 +62,8 @@ type exchange struct {
 	path                        string
 	body                        []byte
 	maxTokens                   int
+	leases                      string // from the response's header
+	leased                      bool   // they have been checked
 	stream, everyRelease, bad   bool
 	showsUsage, mayBeUndeclared bool
 	steady                      bool          // it is repeatable
@@ -186,6 +188,7 @@ func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *e
 
 // receive reads a response, and says how it ended.
 func (r *run) receive(x *exchange, response *http.Response) string {
+	x.leases = response.Header.Get("Tapseal-Lease")
 	if response.StatusCode == http.StatusOK && x.stream && !x.bad {
 		return r.receiveStream(x, bufio.NewReader(response.Body))
 	}
@@ -270,6 +273,12 @@ func (r *run) gotReceipt(x *exchange, text string) {
 	if err != nil || receipt.Lane.Tap != x.tap() && x.link != anyLink {
 		r.violate("receipts", "%v got a receipt of lane %v, and: %v", x, receipt.Lane, err)
 		return
+	}
+	if x.everyRelease && !x.leased {
+		x.leased = true
+		if n := r.accord.CountLeases(x.leases, receipt.Signed); n < 2 {
+			r.violate("receipts", "%v got %d valid leases of its receipt's key", x, n)
+		}
 	}
 	if err := errors.Join(x.got.Agrees(receipt.Ending), x.got.HasSalt(receipt.Salt)); err != nil {
 		r.violate("receipts", "%v: %v", x, err)
