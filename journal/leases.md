@@ -43,6 +43,17 @@ The lookup stays. If a client knows that a key is replaced or retired, it passes
 
 The header has 443 bytes with four replicas, and only clients that check receipts get it. Each such answer costs its client two more signature checks. A tap makes one call a minute to each replica.
 
+These are the medians of 400 small unstreamed chats, in milliseconds, in three alternating runs on three cores of a busy machine. The server was the tests' scripted tap, which signs three leases for each request, as no real tap does. With prompts of 1 MiB the runs overlapped in every language.
+
+| Package | Before | After |
+|---|---|---|
+| Go | 0.50 to 0.67 | 0.80 to 0.95 |
+| JavaScript | 4.2 to 5.0 | 5.2 to 6.0 |
+| Python | 1.5 to 1.9 | 2.0 to 2.9 |
+| Asynchronous Python | 2.2 to 3.1 | 2.7 to 3.8 |
+
+A client could remember the leases that it has verified, as it could the vouchers. Neither is done.
+
 A proxy that passes only the headers which it knows must be told of this one. The error says so.
 
 ## Tests that changed
