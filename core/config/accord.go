@@ -8,8 +8,11 @@ package config
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -36,6 +39,12 @@ type signedAmendment struct {
 
 // LoadAccord reads and validates an accord, with the amendments that its file holds.
 func LoadAccord(path string) (*wire.Accord, error) {
+	return LoadAccordAgain(path, func(*wire.Accord, [][]byte) int { return 0 })
+}
+
+// LoadAccordAgain is like [LoadAccord], but does not verify the signatures of the first so many amendments. The function
+// verified gets the first terms and the encoded amendments, and says how many: see [wire.Accord.AmendAgain].
+func LoadAccordAgain(path string, verified func(first *wire.Accord, amendments [][]byte) int) (*wire.Accord, error) {
 	if strings.HasSuffix(path, ".key") || strings.HasSuffix(path, ".pub") {
 		return nil, fmt.Errorf("%s is a key, and not an accord", path)
 	}
@@ -53,9 +62,17 @@ func LoadAccord(path string) (*wire.Accord, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	encoded := make([][]byte, len(f.Amendments))
 	for i, text := range f.Amendments {
-		data, err := AmendmentIn(text.Signed)
-		if err == nil {
+		if encoded[i], err = AmendmentIn(text.Signed); err != nil {
+			return nil, fmt.Errorf("%s: amendment %d: %w", path, i+1, err)
+		}
+	}
+	known := verified(a, encoded)
+	for i, data := range encoded {
+		if i < known {
+			a, err = a.AmendAgain(data)
+		} else {
 			a, err = a.AmendEncoded(data)
 		}
 		if err != nil {
@@ -71,6 +88,9 @@ var partyPattern = regexp.MustCompile(`\bparty["']?[ \t]*=`)
 // checkHasParties refuses a file that may be from before nodes had parties. Such a file also says version 3, but the release
 // that wrote it gave the same terms another identity. Every file that is written now names each party, if only as empty.
 func checkHasParties(path string, a *wire.Accord) error {
+	if slices.ContainsFunc(a.Own().Nodes, func(n wire.Node) bool { return n.Party != "" }) {
+		return nil
+	}
 	text, err := ReadText(path)
 	if err != nil || partyPattern.MatchString(text) || !versionPattern.MatchString(text) {
 		return err
@@ -81,6 +101,35 @@ func checkHasParties(path string, a *wire.Accord) error {
 
 // UpdateAccord writes an accord with its amendments, atomically replacing any file at path.
 func UpdateAccord(path string, a *wire.Accord) error { return Replace(path, FileOf(a), 0o644) }
+
+// AppendAmendments adds to a file from [UpdateAccord] the amendments that a has beyond the first n. A failure or a crash
+// may leave the file's end torn, so only [SavedAmendments] is sure to read it afterwards.
+func AppendAmendments(path string, a *wire.Accord, n uint64) error {
+	var text string
+	for ; a.AmendmentCount() > n; a = a.Previous() {
+		text = fmt.Sprintf("\n[[amendment]]\nsigned = '%s'\n", base64.StdEncoding.EncodeToString(a.EncodedAmendment())) + text
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// SavedAmendments returns the amendments in a file that this package wrote, up to any that is damaged. It verifies none.
+func SavedAmendments(path string) (list []wire.Amendment) {
+	text, _ := os.ReadFile(path)
+	for _, entry := range strings.Split(string(text), "[[amendment]]\nsigned = '")[1:] {
+		signed, _, _ := strings.Cut(entry, "'")
+		var m wire.Amendment
+		if data, err := AmendmentIn(signed); err != nil || wire.Unmarshal(data, &m) != nil {
+			break
+		}
+		list = append(list, m)
+	}
+	return list
+}
 
 // FileOf returns the file that holds an accord.
 func FileOf(a *wire.Accord) AccordFile {

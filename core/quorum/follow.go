@@ -24,14 +24,15 @@ import (
 // restarts find replicas which have moved since its accord.toml was written. The file is only a cache.
 const amendedFile = "amended.toml"
 
-// WithSavedAmendments returns the accord a, with the amendments that [Follow] saved in the folder data. If the file is
-// missing, damaged or from another accord, it returns a as it is. The file need not be trusted, because each amendment
-// in it is signed.
+// WithSavedAmendments returns the accord a, with the amendments that [Follow] saved in the folder data. It takes them up
+// to the first that is damaged or of another accord. The file need not be trusted, because each amendment is signed.
 func WithSavedAmendments(a *wire.Accord, data string) *wire.Accord {
-	if saved, err := config.LoadAccord(filepath.Join(data, amendedFile)); err == nil {
-		if merged, err := a.Merge(saved.Amendments()); err == nil {
-			return merged
+	for _, m := range config.SavedAmendments(filepath.Join(data, amendedFile)) {
+		merged, err := a.Merge([]wire.Amendment{m})
+		if err != nil {
+			break
 		}
+		a = merged
 	}
 	return a
 }
@@ -127,17 +128,23 @@ func (c *Client) FollowProgress(ctx context.Context, status Status) {
 }
 
 // AmendmentSaver returns a function that saves self's accord for [WithSavedAmendments], if that has changed. The
-// function is safe for concurrent use.
+// function is safe for concurrent use. It writes the whole file at first, which mends a torn end, and then appends.
 func AmendmentSaver(self *node.Self) func() {
 	var saving sleep.Mutex
-	saved := self.Accord()
+	saved, path, written := self.Accord(), filepath.Join(self.Dir, amendedFile), false
 	return func() {
 		saving.Lock()
 		defer saving.Unlock()
 		if a := self.Accord(); a != saved {
+			n := saved.AmendmentCount()
+			extends := written && a.UpTo(n) == saved
 			saved = a
 			self.Log.Info("the accord was amended", "amendments", a.AmendmentCount())
-			err := cmp.Or(os.MkdirAll(self.Dir, 0o700), config.UpdateAccord(filepath.Join(self.Dir, amendedFile), a))
+			if extends && config.AppendAmendments(path, a, n) == nil {
+				return
+			}
+			err := cmp.Or(os.MkdirAll(self.Dir, 0o700), config.UpdateAccord(path, a))
+			written = err == nil
 			if err != nil {
 				self.Log.Warn("cannot save the amended accord", "error", err)
 			}

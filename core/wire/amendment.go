@@ -70,7 +70,13 @@ func (m *Amendment) Verify(a *Accord) error {
 func (a *Accord) Amend(m *Amendment) (*Accord, error) { return a.AmendEncoded(Marshal(m)) }
 
 // AmendEncoded is like [Accord.Amend], for an amendment as from [Marshal].
-func (a *Accord) AmendEncoded(data []byte) (*Accord, error) {
+func (a *Accord) AmendEncoded(data []byte) (*Accord, error) { return a.amendEncoded(data, true) }
+
+// AmendAgain is like [Accord.AmendEncoded], but verifies no signature. The caller must have verified these very bytes
+// before, as an amendment of the same terms.
+func (a *Accord) AmendAgain(data []byte) (*Accord, error) { return a.amendEncoded(data, false) }
+
+func (a *Accord) amendEncoded(data []byte, verify bool) (*Accord, error) {
 	a.memo.amending.Lock()
 	defer a.memo.amending.Unlock()
 	if a.memo.next != nil && bytes.Equal(data, a.memo.next.memo.amendment) {
@@ -80,14 +86,14 @@ func (a *Accord) AmendEncoded(data []byte) (*Accord, error) {
 	if err := Unmarshal(data, m); err != nil {
 		return nil, err
 	}
-	next, err := a.amend(m)
+	next, err := a.amend(m, verify)
 	if err == nil {
 		a.memo.next, next.memo.amendment = next, data
 	}
 	return next, err
 }
 
-func (a *Accord) amend(m *Amendment) (*Accord, error) {
+func (a *Accord) amend(m *Amendment, verify bool) (*Accord, error) {
 	var last Amendment
 	if a.amendment != nil {
 		last = *a.amendment
@@ -95,12 +101,14 @@ func (a *Accord) amend(m *Amendment) (*Accord, error) {
 	if m.Number != last.Number+1 || m.From <= last.From {
 		return nil, fmt.Errorf("amendment %d from epoch %d does not follow amendment %d from epoch %d", m.Number, m.From, last.Number, last.From)
 	}
-	if err := a.CheckSigned(m); err != nil {
-		return nil, err
-	}
 	proposal := canon.Encode(m.proposal)
-	if !ed25519.Verify(a.terms.Operator[:], append(a.Domain("agreement"), proposal...), m.Agreement[:]) {
-		return nil, errors.New("the operator did not sign this amendment")
+	if verify {
+		if err := a.CheckSigned(m); err != nil {
+			return nil, err
+		}
+		if !ed25519.Verify(a.terms.Operator[:], append(a.Domain("agreement"), proposal...), m.Agreement[:]) {
+			return nil, errors.New("the operator did not sign this amendment")
+		}
 	}
 	next, err := a.apply(m)
 	if err != nil {
@@ -244,13 +252,16 @@ func checkVaultChange(was, is []string) error {
 // oldest first. It fails if one is invalid, or differs from the accord's amendment with the same
 // number.
 func (a *Accord) Merge(amendments []Amendment) (*Accord, error) {
-	known := a.AmendmentCount()
+	known, earlier := a.AmendmentCount(), []*Accord{a} // earlier[i] has known-i amendments
 	for i := range amendments {
 		m := &amendments[i]
 		if n := m.Number; n >= 1 && n <= known {
-			held := a.UpTo(n).amendment // Two offices may each have signed what the operator agreed to.
-			if !bytes.Equal(Marshal(m), Marshal(held)) &&
-				(!bytes.Equal(canon.Encode(m.Body), canon.Encode(held.Body)) || m.Verify(a) != nil) {
+			for uint64(len(earlier)) <= known-n {
+				earlier = append(earlier, earlier[len(earlier)-1].previous)
+			}
+			held := earlier[known-n] // Two offices may each have signed what the operator agreed to.
+			if !bytes.Equal(Marshal(m), held.memo.amendment) &&
+				(!bytes.Equal(canon.Encode(m.Body), canon.Encode(held.amendment.Body)) || m.Verify(a) != nil) {
 				return nil, fmt.Errorf("there are two different amendments numbered %d", n)
 			}
 			continue

@@ -1,14 +1,16 @@
 package accord_test
 
 import (
-	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -34,16 +36,58 @@ func TestSavingAnAmendmentEncodesNoEarlierOneAgain(t *testing.T) {
 }
 
 func TestSavingAnAmendmentCostsTheSameAfterManyOthers(t *testing.T) {
-	c, costs := nodetest.New(t, nil), []int{}
-	for range 20 {
-		a := c.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ })
-		costs = append(costs, len(config.FileOf(a).Amendments))
+	c := nodetest.New(t, nil)
+	self, first := c.Self("vault-0"), c.Accord
+	save := quorum.AmendmentSaver(self)
+	var costs []uint64 // in bytes allocated, which all that is written is too
+	for range 100 {
+		self.SetAccord(c.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ }))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		save()
+		runtime.ReadMemStats(&after)
+		costs = append(costs, after.TotalAlloc-before.TotalAlloc)
 	}
-	var broken error
-	if costs[19] > 2*costs[0] {
-		broken = errors.New("every earlier amendment is written again")
+	if early, late := slices.Min(costs[:5]), slices.Min(costs[95:]); late > early+early/10 {
+		t.Errorf("an early save takes %d bytes, and a late one %d", early, late)
 	}
-	knownbug.Shows(t, broken, "written again")
+	loaded, err := config.LoadAccord(filepath.Join(self.Dir, "amended.toml"))
+	if err != nil || loaded.Version() != c.Accord.Version() || quorum.WithSavedAmendments(first, self.Dir).Version() != c.Accord.Version() {
+		t.Errorf("the file is not the accord: %v", err)
+	}
+}
+
+func TestATornSaveLosesNoEarlierAmendmentAndIsMended(t *testing.T) {
+	c := nodetest.New(t, nil)
+	self, first := c.Self("vault-0"), c.Accord
+	path := filepath.Join(self.Dir, "amended.toml")
+	amend := func(save func()) []byte {
+		self.SetAccord(c.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ }))
+		save()
+		text, _ := os.ReadFile(path)
+		return text
+	}
+	save := quorum.AmendmentSaver(self)
+	amend(save)
+	two, three := amend(save), amend(save)
+	for size := len(two); size < len(three)-2; size++ {
+		for _, rest := range [][]byte{nil, make([]byte, len(three)-size)} {
+			if err := os.WriteFile(path, slices.Concat(three[:size], rest), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if n := quorum.WithSavedAmendments(first, self.Dir).AmendmentCount(); n != 2 {
+				t.Fatalf("%d bytes of %d give %d amendments", size, len(three), n)
+			}
+		}
+	}
+	save = quorum.AmendmentSaver(self)
+	for _, after := range []string{"a restart", "the file's loss"} {
+		amend(save)
+		if a, err := config.LoadAccord(path); err != nil || a.Version() != c.Accord.Version() {
+			t.Errorf("after %s, the file is not the accord: %v", after, err)
+		}
+		os.Remove(path)
+	}
 }
 
 // Whoever could install a key alone could install its own. A stolen key is withdrawn instead: see test/restarts.

@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
@@ -90,7 +89,7 @@ func (f ClientFlags) selves() (outside, inside *node.Self, _ error) {
 	if dir.HasSites() {
 		return nil, nil, f.errOneSite()
 	}
-	a, err := config.LoadAccord(dir.Accord())
+	a, err := dir.LoadAccord()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf(`%s has no accord.toml: give --dir the folder that holds it and keys/, such as that of "tapseal up"`, f.Dir)
 	} else if err != nil {

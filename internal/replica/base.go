@@ -32,6 +32,8 @@ type base struct {
 	opened     atomic.Bool                // the file of store has been read
 	repairs    atomic.Int64               // of facts and old bundles
 	epochStart atomic.Pointer[epochStart] // when this process first saw the open epoch
+
+	certified atomic.Pointer[wire.Accord] // see [rules.State.Certified]
 }
 
 // uptime is the monotonic clock, since this process started.

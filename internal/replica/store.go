@@ -32,7 +32,7 @@ func (b *base) local() rules.State {
 	view := b.store.View() // before the accord, which is amended before the store is
 	now, running := b.clock.Running()
 	return rules.State{
-		View: view, Accord: b.self.Accord(), Sign: b.sign, ReadChapter: b.chapters.read,
+		View: view, Accord: b.self.Accord(), Sign: b.sign, ReadChapter: b.chapters.read, Certified: &b.certified,
 		Wall: b.self.Machine.Now(), Time: now, TimeIsOld: !running, Boot: b.bootClock(),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -25,6 +26,9 @@ type State struct {
 
 	// ReadChapter returns what a chapter's file has of one of its epochs.
 	ReadChapter func(id ChapterID, epoch uint64) (Closing, error)
+
+	// Certified, if set, is shared by all of one replica's states, and keeps what [State.LedgerAccord] has worked out.
+	Certified *atomic.Pointer[wire.Accord]
 
 	Time      time.Duration // ledger time
 	TimeIsOld bool          // as it is for a moment after a start or an outage
@@ -91,14 +95,27 @@ func (s State) Amendments() []wire.Amendment { return s.LedgerAccord().Amendment
 
 // LedgerAccord returns the accord with exactly the certified amendments, whichever this replica has adopted.
 func (s State) LedgerAccord() *wire.Accord {
-	a := s.Accord.UpTo(0)
-	for f := range amendments.values(s) {
-		next, err := a.AmendEncoded(f.Value)
+	kept := cmp.Or(s.Certified, new(atomic.Pointer[wire.Accord]))
+	a := kept.Load()
+	if a == nil {
+		a = s.Accord.UpTo(0)
+	}
+	if n := s.AmendmentCount(); n <= a.AmendmentCount() { // A certificate never changes.
+		return a.UpTo(n)
+	}
+	var number uint64
+	for e := range s.View.Range(amendments.name, "") {
+		number++
+		if number <= a.AmendmentCount() {
+			continue
+		}
+		next, err := a.AmendEncoded(amendments.parse(e).Value)
 		if err != nil { // A majority has verified it, so this does not happen.
 			break
 		}
 		a = next
 	}
+	kept.Store(a)
 	return a
 }
 
