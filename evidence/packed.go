@@ -8,7 +8,8 @@ import (
 )
 
 // A bundle carries every amendment, so that it can be verified from the accord's first terms. Nodes have the amendments
-// already. So replicas store and send a bundle packed: with the number of its amendments in their place.
+// already. So replicas store and send a bundle packed: with the number of its amendments in their place. The office's
+// archive does too, beside a copy of the accord.
 
 // ErrLacksAmendments means that a packed bundle has more amendments than the accord that was to supply them.
 var ErrLacksAmendments = errors.New("the bundle has amendments that this copy of the accord lacks")
@@ -24,6 +25,11 @@ func (b Bundle) Pack() []byte {
 	header := binary.BigEndian.AppendUint64([]byte{0}, uint64(len(b.Amendments)))
 	b.Amendments = nil
 	return append(header, wire.Marshal(&b)...)
+}
+
+// IsPacked reports whether some bytes begin as a packed bundle that has left amendments out.
+func IsPacked(data []byte) bool {
+	return len(data) > packedHeader && data[0] == 0 && wire.KindOf(data[packedHeader:]) == new(Bundle).Kind()
 }
 
 // Unpack reverses [Bundle.Pack], with the amendments of a. It also takes a bundle that is not packed. It verifies

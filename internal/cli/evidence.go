@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -138,7 +139,7 @@ func (c verifyCmd) Run() error {
 	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
 		return fmt.Errorf("%s is a ZIP file: unpack it, and follow its README.txt", c.File)
 	}
-	if len(data) == in.Size() && !slices.Contains(evidenceKinds, wire.KindOf(data)) {
+	if len(data) == in.Size() && !slices.Contains(evidenceKinds, wire.KindOf(data)) && !evidence.IsPacked(data) {
 		return c.unsound(errors.New("it does not begin as a bundle, a finding, a case or a dossier does"))
 	}
 	data, err = io.ReadAll(io.LimitReader(in, largestEvidence+1))
@@ -149,6 +150,9 @@ func (c verifyCmd) Run() error {
 	}
 	if bytes.HasPrefix(data, []byte(evidence.CaseHeader)) {
 		return c.verifyCase(a, data)
+	}
+	if evidence.IsPacked(data) {
+		return c.verifyPacked(a, data)
 	}
 	var finding evidence.Finding
 	if finding.Unmarshal(data) == nil {
@@ -262,6 +266,7 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 	}
 	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
 	fmt.Printf("follows   %s\n", seal.Previous)
+	fmt.Printf("sha256    %x, as exported\n", sha256.Sum256(wire.Marshal(bundle)))
 	fmt.Printf("holds     %d exchanges and %d bytes of output\n", seal.Totals().Exchanges, seal.Totals().Bytes)
 	if account != nil {
 		fmt.Printf("compute   %s\n", account.Detail())

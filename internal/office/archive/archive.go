@@ -1,5 +1,6 @@
 // Package archive copies each epoch's evidence bundle to a folder, together with the accord that verifies it. The
-// evidence then outlives the replicas, and anybody can check it with "tapseal verify".
+// evidence then outlives the replicas, and anybody can check it with "tapseal verify". The bundles are packed, so that
+// the folder does not grow with epochs times amendments: see [evidence.Bundle.Pack].
 //
 // The archiver keeps no state on disk. In each pass it lists the folder, and writes whatever is missing. So one piece of code
 // does the ordinary work, and catches up after an outage or after the loss of either side's disk. It never replaces a
@@ -65,6 +66,9 @@ type archiver struct {
 	trouble map[string]trouble   // for each file that could not be judged at the last attempt
 	frozen  uint64               // the last epoch that is known to take no more votes
 
+	terms     *wire.Accord // as of this pass
+	termsFile string       // the name of their document
+
 	late map[uint64]*lateVotes
 
 	listed sync.Map // the set of epochs in which late votes have just been listed
@@ -124,8 +128,9 @@ func (a *archiver) documents() ([]document, error) {
 	}
 	// With its hash in its name, a release that words the file differently writes another, and has no quarrel with this one.
 	sum := sha256.Sum256(text)
+	a.terms, a.termsFile = current, fmt.Sprintf("accord-%04d-%x.toml", current.AmendmentCount(), sum[:4])
 	documents := []document{{
-		name:  fmt.Sprintf("accord-%04d-%x.toml", current.AmendmentCount(), sum[:4]),
+		name:  a.termsFile,
 		fetch: func(context.Context) ([]byte, error) { return text, nil },
 		check: func(_ context.Context, data []byte) error {
 			if !bytes.Equal(data, text) {
@@ -137,7 +142,7 @@ func (a *archiver) documents() ([]document, error) {
 	for epoch := uint64(1); epoch <= a.frozen; epoch++ {
 		documents = append(documents, document{
 			name:  bundleName(epoch),
-			fetch: func(ctx context.Context) ([]byte, error) { return encoded(a.ledger.FinalBundle(ctx, epoch)) },
+			fetch: func(ctx context.Context) ([]byte, error) { return a.encoded(a.ledger.FinalBundle(ctx, epoch)) },
 			check: func(ctx context.Context, data []byte) error { return a.checkBundle(ctx, epoch, 0, data) },
 		})
 	}
@@ -146,11 +151,26 @@ func (a *archiver) documents() ([]document, error) {
 
 func bundleName(epoch uint64) string { return fmt.Sprintf("epoch-%010d.bundle", epoch) }
 
-func encoded(bundle *evidence.Bundle, err error) ([]byte, error) {
+// encoded returns a bundle packed, if the folder surely has its amendments, and otherwise whole.
+func (a *archiver) encoded(bundle *evidence.Bundle, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return wire.Marshal(bundle), nil
+	whole, packed := wire.Marshal(bundle), bundle.Pack()
+	unpacked, err := evidence.Unpack(a.terms, packed)
+	if err != nil || !a.holds(a.termsFile) || !bytes.Equal(wire.Marshal(unpacked), whole) {
+		return whole, nil
+	}
+	return packed, nil
+}
+
+// holds reports whether the folder is known to have a document, under its own name or beside an unsound file.
+func (a *archiver) holds(document string) bool {
+	for name, n := document, 2; ; name, n = fmt.Sprint(document, ".", n), n+1 {
+		if sound, checked := a.sound[name]; sound || !checked {
+			return sound
+		}
+	}
 }
 
 // checkBundle verifies a bundle as "tapseal verify" does, and checks that it has the epoch's published root, and at least
@@ -160,8 +180,13 @@ func (a *archiver) checkBundle(ctx context.Context, epoch uint64, votes int, dat
 	if err != nil {
 		return err
 	}
-	var bundle evidence.Bundle
-	err = wire.Unmarshal(data, &bundle)
+	bundle, err := evidence.Unpack(a.self.Accord(), data)
+	if errors.Is(err, evidence.ErrLacksAmendments) { // Another office, which shares the folder, may be ahead.
+		if err := a.ledger.CatchUp(ctx); err != nil {
+			return err
+		}
+		bundle, err = evidence.Unpack(a.self.Accord(), data)
+	}
 	if err == nil {
 		err = bundle.Verify(a.self.Accord())
 	}
@@ -171,7 +196,7 @@ func (a *archiver) checkBundle(ctx context.Context, epoch uint64, votes int, dat
 	if seal := &bundle.Published.Seal; seal.Root() != published.Seal.Root() {
 		return fmt.Errorf("%w: it has the root %s, of epoch %d", errUnsound, seal.Root(), seal.Epoch)
 	}
-	if has := ledger.VotesIn(&bundle); has < votes {
+	if has := ledger.VotesIn(bundle); has < votes {
 		return fmt.Errorf("%w: it has only %d votes", errUnsound, has)
 	}
 	return nil

@@ -82,7 +82,7 @@ func (a *archiver) lateDocuments() (documents []document) {
 		if votes := a.late[epoch].total; votes > 0 {
 			documents = append(documents, document{
 				name:  fmt.Sprintf("%s.late-%d", bundleName(epoch), votes),
-				fetch: func(ctx context.Context) ([]byte, error) { return encoded(a.ledger.Bundle(ctx, epoch)) },
+				fetch: func(ctx context.Context) ([]byte, error) { return a.encoded(a.ledger.Bundle(ctx, epoch)) },
 				check: func(ctx context.Context, data []byte) error { return a.checkBundle(ctx, epoch, votes, data) },
 			})
 		}
