@@ -6,7 +6,8 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
-- [Each amendment cost in proportion to all before it (open in part)](amendments-got-ever-dearer.md)
+- [Each amendment cost in proportion to all before it](amendments-got-ever-dearer.md)
+- [The office's archive repeated every amendment in every bundle](archive-repeats-every-amendment.md)
 - [A very large unstreamed chat delayed its gateway's other requests (open in part)](large-unstreamed-chat-delays-others.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 
