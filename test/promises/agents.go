@@ -86,9 +86,13 @@ func (f *fault) loneCall() (c conversation, born uint64) {
 }
 
 // awaitPruned waits until a vault has pruned some epoch, and returns the last that it has.
-func (f *fault) awaitPruned(epoch uint64) (pruned uint64) {
+func (f *fault) awaitPruned(epoch uint64) uint64 {
+	return f.awaitPrunedBy(f.rig.Role("vault")[0], epoch)
+}
+
+func (f *fault) awaitPrunedBy(vault *rig.Node, epoch uint64) (pruned uint64) {
 	f.await(f.ctx, "the vaults prune", func() error {
-		pruned = uint64(f.rig.Role("vault")[0].Metric("tapseal_vault_pruned_epoch"))
+		pruned = uint64(vault.Metric("tapseal_vault_pruned_epoch"))
 		return unless(pruned >= epoch, "they have pruned epoch %d, and not %d", pruned, epoch)
 	})
 	return pruned
@@ -129,16 +133,44 @@ func largeFiles(vault *rig.Node, suffix string) []string {
 	return paths
 }
 
-// oldSources wipes four vaults in turn, while only a long call's recipe keeps its source.
+// callOnOldText sends a short call whose recipe is then all that keeps its source. A long call would not do, since it is
+// renewed with fresh text. The call comes while the draws lag, so that the gateway may still use the old text. Then all
+// epochs before its own are settled, through the one that is returned, and the office is left dead.
+func (f *fault) callOnOldText(before func()) (c conversation, settled uint64, startOffices func()) {
+	c, born := f.loneCall()
+	f.awaitPruned(born + 1)
+	settled = born + 5
+	reached := func(stage string, epoch uint64) func() bool {
+		metric := "tapseal_replica_" + stage + "_epoch"
+		return func() bool { return f.rig.Role("replica")[0].Metric(metric) >= float64(epoch) }
+	}
+	draw := f.suspend(f.rig.Role("office"))
+	f.until(reached("published", settled))
+	before()
+	stored := f.storedBytes()
+	f.send(f.ctx, c.call(0, 10))
+	f.note("a call on text of epoch %d had %.0f bytes stored", born, f.storedBytes()-stored)
+	draw()
+	f.until(reached("drawn", settled))
+	startOffices = f.stop(f.rig.Role("office"), syscall.SIGKILL)
+	f.awaitPruned(settled)
+	return c, settled, startOffices
+}
+
+func (f *fault) storedBytes() (sum float64) {
+	for _, n := range f.rig.Role("gateway") {
+		sum += n.Metric("tapseal_retention_shard_bytes_total")
+	}
+	return sum
+}
+
+// oldSources wipes four vaults in turn, while only a recipe keeps some old text, and a long call is open.
 func (f *fault) oldSources() {
 	f.fallQuiet()
-	c, born := f.loneCall()
 	defer f.quiet.Store(false)
+	c, _, resume := f.callOnOldText(func() {})
 	var long sync.WaitGroup
-	f.awaitPruned(born + 2)
 	long.Go(func() { f.send(f.ctx, c.call(0, 800)) })
-	f.awaitPruned(born + 4)
-	resume := f.stop(f.rig.Role("office"), syscall.SIGKILL)
 	for _, n := range f.shuffled(f.rig.Role("vault"))[:4] {
 		start := f.stop(nodes{n}, syscall.SIGKILL)
 		n.Wipe()
@@ -146,6 +178,24 @@ func (f *fault) oldSources() {
 		f.awaitReady(f.rig.Role("vault")...)
 	}
 	long.Wait()
+	resume()
+	f.awaitAudit(f.ctx)
+}
+
+// missedRecipe has a vault miss a recipe, and so prune its source. Once it is ready again, three others lose their disks.
+func (f *fault) missedRecipe() {
+	f.fallQuiet()
+	defer f.quiet.Store(false)
+	vaults := f.shuffled(f.rig.Role("vault"))
+	missing, heal := vaults[0], func() {}
+	_, settled, resume := f.callOnOldText(func() { heal = f.drop(append(f.rig.Role("gateway"), vaults[1:]...), nodes{missing}) })
+	f.awaitPrunedBy(missing, settled)
+	f.until(func() bool { return unready(nodes{missing}) != nil && len(largeFiles(missing, ".shards")) == 0 })
+	heal()
+	f.awaitReady(vaults...)
+	start := f.stop(vaults[1:4], syscall.SIGKILL)
+	each(vaults[1:4], (*rig.Node).Wipe)
+	start()
 	resume()
 	f.awaitAudit(f.ctx)
 }

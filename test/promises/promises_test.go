@@ -205,6 +205,12 @@ func TestNoPromiseBreaksWhenOfficesAreLost(t *testing.T) {
 	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=lost-offices", "--offices=2")
 }
 
+func TestNoPromiseBreaksWhenACheckerIsLate(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=late-checker")
+}
+
 func TestNoPromiseBreaksWhenRacksAreLost(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)
@@ -231,7 +237,7 @@ func TestNoStreamFailsInADrain(t *testing.T) {
 func TestPromisesHoldWhenSharedTextIsLostOrOld(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)
-	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=lost-sources,old-sources")
+	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=lost-sources,old-sources,missed-recipe")
 }
 
 func wantPlayed(t *testing.T, seed, replicas, scenarios string, flags ...string) {

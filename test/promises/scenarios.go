@@ -22,6 +22,7 @@ type scenario struct {
 
 var scenarios = []scenario{
 	{"stop-all", (*fault).stopAll},
+	{"late-checker", (*fault).lateChecker},
 	{"dark-link", (*fault).darkLink},
 	{"lost-gateway", (*fault).lostGateway},
 	{"drains", (*fault).drains},
@@ -32,6 +33,7 @@ var scenarios = []scenario{
 	{"lost-site", (*fault).lostSite},
 	{"lost-sources", (*fault).lostSources},
 	{"old-sources", (*fault).oldSources},
+	{"missed-recipe", (*fault).missedRecipe},
 	{"dead-replica", (*fault).deadReplica},
 	{"no-majority", (*fault).noMajority},
 	{"bare-majority", (*fault).bareMajority},
@@ -85,6 +87,19 @@ func (f *fault) stop(these nodes, with syscall.Signal) (start func()) {
 		f.locks.unlock(these...)
 		over()
 	}
+}
+
+// lateChecker kills every node, and starts one checker only long after the seal is overdue.
+func (f *fault) lateChecker() {
+	late := f.rig.Role("checker")[:1]
+	others := slices.DeleteFunc(slices.Clone(f.rig.Nodes), func(n *rig.Node) bool { return n == late[0] })
+	start := f.stop(late, syscall.SIGKILL)
+	f.stop(others, syscall.SIGKILL)()
+	if sleep(f.ctx, 30*time.Second) {
+		f.awaitService(f.ctx)
+	}
+	start()
+	f.awaitAudit(f.ctx)
 }
 
 // awaitReady waits as a person would who goes only by /readyz.

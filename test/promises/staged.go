@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"syscall"
@@ -132,12 +133,31 @@ func (f *fault) rivalSeals() {
 	for _, n := range f.rig.Role("replica") {
 		defer f.rig.Delay(n, f.between(10*time.Millisecond, 40*time.Millisecond))()
 	}
+	// Each would support the other's proposal if it heard of that in time, so they are kept apart, and brought level.
+	defer f.drop(first, second)()
+	defer f.drop(second, first)()
 	resume()
+	f.holdAtTally(first[0])
 	second[0].Signal(syscall.SIGCONT)
+	f.holdAtTally(second[0])
+	each(rivals, func(n *rig.Node) { n.Signal(syscall.SIGCONT) })
 	f.locks.unlock(f.locked...)
 	f.locked = nil
 	if f.rng.IntN(2) == 0 {
 		f.aim("tally")
 	}
 	sleep(f.ctx, 2*time.Second)
+}
+
+// holdAtTally pauses a replica once a majority has voted for its proposal, unless that takes long.
+func (f *fault) holdAtTally(replica *rig.Node) {
+	if _, busy := aimed.LoadOrStore("tally", true); busy {
+		return
+	}
+	defer aimed.Delete("tally")
+	ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
+	defer cancel()
+	for n := f.rig.Aim(ctx, "tally"); n != nil && n != replica; n = f.rig.Aim(ctx, "tally") {
+		n.Signal(syscall.SIGCONT)
+	}
 }

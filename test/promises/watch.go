@@ -45,6 +45,7 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 	every(r.Poll*2/3, r.askChallenges)
 	every(r.Poll*5/6, r.askUnpublished)
 	every(time.Second, r.askOffice)
+	every(time.Second, r.askReplicasForLoss)
 	every(3*time.Second, r.askFindings)
 	every(4*time.Second, func(ctx context.Context) { r.askStanding(ctx) })
 	every(r.Poll*5/6, r.complain)
@@ -220,6 +221,14 @@ func (r *run) askOffice(ctx context.Context) {
 	r.page(ctx, []string{"/", "/api/v1/findings", fmt.Sprint("/api/v1/epochs/", r.history.audited())}[rand.N(3)])
 	err := unready(r.rig.Role("office"))
 	if err != nil && strings.Contains(err.Error(), "contradicts") && !r.majorityLost.Load() {
+		r.violate("P2", "%v", err)
+	}
+}
+
+// askReplicasForLoss checks that none has stopped for good. One that holds a second root does, and then shows it to nobody.
+func (r *run) askReplicasForLoss(context.Context) {
+	err := unready(r.rig.Role("replica"))
+	if err != nil && strings.Contains(err.Error(), "history is lost") && !r.majorityLost.Load() {
 		r.violate("P2", "%v", err)
 	}
 }
