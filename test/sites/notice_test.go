@@ -1,57 +1,50 @@
 package sites
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/core/daemon"
-	"github.com/tapseal/tapseal/core/proto/replicapb"
-	"github.com/tapseal/tapseal/core/quorum"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica"
-	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
-// With a roster of its own, a thief could pass a bypass off as another site, or a true failover off as a bypass.
-func TestALiarCannotGiveTheCheckersARosterUnderAReplacedKey(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		p := newProvider(t, []string{"--epoch=2s"})
-		c, genuine := p.sites[0], *p.roster.Load()
-		told := &evidence.RosterNotice{Roster: genuine}
-		c.As("office-0").Sign(told)
-		must(0, c.Ledger().Save(t.Context(), told))
-
-		own := genuine[0]
-		own.Name = "the thief's"
-		p.roster.Store(new(evidence.Roster))
-		p.publish(func(e *evidence.Edition) { *e = own })
-		p.publish(func(*evidence.Edition) {})
-		forged := &evidence.RosterNotice{Roster: *p.roster.Load()}
-		c.As("office-0").Sign(forged)
-		c.WaitSealed(c.Amend(c.NewKey("office-0")))
-
-		c.Wrap("replica-0", func(daemon.Role) daemon.Role {
-			return replica.Options{Invent: func(rules.State) []wire.Fact { return []wire.Fact{forged} }}.Run
+func TestAFailoverIsNoBypassWhateverRosterTheCheckersWereStartedWith(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		longtest.Only(t)
+	}
+	for _, flag := range []string{"none", "one that lacks their site"} {
+		t.Run(flag, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				slow := []string{"--epoch=20s"}
+				p := newProvider(t, slow)
+				other, own := p.sites[0], newProvider(t, slow).sites[0]
+				defer own.Kill(own.Names()...)
+				if flag != "none" {
+					file := filepath.Join(t.TempDir(), "roster.toml")
+					must(0, accord.SaveEditions(file, *p.roster.Load()))
+					own.RestartWith("checker", "--roster="+file)
+				}
+				p.sites = append(p.sites, own)
+				p.publish(func(e *evidence.Edition) {
+					e.Sites = append(e.Sites, evidence.Site{Name: "new", Accord: own.Accord().ID(), Console: "http://127.0.0.3:81"})
+				})
+				r, _ := p.startRegister()
+				server := console.RegisterServer{Register: r, Self: own.As("office-0")}
+				go server.Serve(t.Context(), must(own.Machine("router").Listen("127.0.0.3:80")))
+				bridge(own, p.roster.Load().Latest().Sites[0].Console, other, other.Node("office-0").Public)
+				time.Sleep(3 * time.Second)
+				own.Stop("tap-0")
+				bridge(own, own.Node("tap-0").Public, other, other.Node("tap-0").Public)
+				found := func(what string) bool { return own.Metric("checker-0", `checker_probes_total{found="`+what+`"}`) > 0 }
+				bubble.Eventually(t, "a probe", func() bool { return found("rerouted") || found("bypass") || found("odd") })
+				if found("bypass") || found("odd") {
+					t.Error("the failover is not recognised")
+				}
+			})
 		})
-		c.Restart("replica-0")
-		c.WaitReady("replica-0")
-		time.Sleep(3 * time.Second)
-		client := ledger.New(c.As("checker-0"))
-		hasForgery := func(name string) bool {
-			held := must(quorum.Fetch[evidence.RosterNotice](t.Context(), client.Pinned(name).Client, replicapb.ReplicaClient.Roster, 0))
-			return held.Facts[0].Roster.ID() != genuine.ID()
-		}
-		if !hasForgery("replica-0") {
-			t.Fatal("the liar did not lie")
-		} else if hasForgery("replica-1") {
-			t.Error("an honest replica has copied the forgery")
-		}
-		c.Pause("replica-3") // The liar is then in every majority.
-		if got := must(client.Roster(t.Context())); got == nil || got.ID() != genuine.ID() {
-			t.Errorf("the checkers get %d editions, and not the true roster", len(got))
-		}
-	})
+	}
 }
