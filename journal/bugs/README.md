@@ -912,7 +912,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Fixes had outdated three long tests](long-tests-outdated-by-fixes.md)
 - [`up` gave a checker's second replayer no engine](second-replayer-had-no-engine.md)
 - [The soak did not report lost records as a breach of P1](soak-misses-lost-sealed-records.md)
-- [The soak missed two planted bugs](two-planted-bugs-got-away.md)
+- [The soak missed three planted bugs](three-planted-bugs-got-away.md)
 - [The soak called two correct behaviours violations](soak-outdated-by-two-fixes.md)
 - [A soak saw third votes go, and its check was wrong](soak-saw-third-votes-go.md)
 - [The soak took an empty `input` for two bytes of an answer](soak-misread-an-empty-input.md)

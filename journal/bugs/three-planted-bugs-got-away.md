@@ -1,6 +1,6 @@
-# The soak missed two planted bugs
+# The soak missed three planted bugs
 
-**Found by** running all 29 planted bugs. `rival-seals-both-signed` and `sources-not-rebuilt` each ran for ten minutes with no violation of their promise. Neither is a bug of the product.
+**Found by** running all 29 planted bugs. `rival-seals-both-signed`, `sources-not-rebuilt` and `wall-clock-receipt-window` each ran for ten minutes with no violation of their promise. None is a bug of the product.
 
 ## Rival seals
 
@@ -19,5 +19,9 @@ The scenario wiped vaults while a long call was open, whose recipe was meant to 
 A first attempt cut each wiped vault off from its peers until it knew the epoch. That caught nothing, probably because some peer's inventory was still read after the floor had fallen. A second cut one vault off two seconds before a short call, and caught nothing either. The gateway may by then have left that vault out, and stored the prompt whole.
 
 In the scenario `missed-recipe`, one vault is cut off just as a short call reuses old text. The draws lag, so that the text can be older than the horizon while its recipe is still unsettled. That vault prunes the text, comes back and says that it is ready. Three others are then wiped. With the bug, the call's samples were missed in the first round. `old-sources` makes the same short call.
+
+## A receipt window by the wall clock
+
+The product had gained a second defence: a replica also keeps records until it has seen an office for a whole window. The bug is now planted in both sums, and was caught at the first leap of the clocks.
 
 **Test.** `TestEveryPlantedBugIsCaught`, which is long.
