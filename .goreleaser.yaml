@@ -16,7 +16,7 @@ builds:
     goarch: [amd64, arm64]
     env: [CGO_ENABLED=0]
     flags: [-trimpath, -buildvcs=false, -tags=release]
-    ldflags: [""] # the default would stamp in the date
+    ldflags: ["-X github.com/tapseal/tapseal/core/daemon.commit={{ .FullCommit }}"] # the default would stamp in the date
     mod_timestamp: "{{ .CommitTimestamp }}"
     hooks:
       post: cmp {{ .Path }} bin/linux_{{ .Arch }}/{{ .Name }}

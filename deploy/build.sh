@@ -17,6 +17,12 @@ go=$(GOTOOLCHAIN=$toolchain go env GOROOT)/bin/go
 GOWORK=off "$go" mod download
 caches=(GOCACHE="$("$go" env GOCACHE)" GOMODCACHE="$("$go" env GOMODCACHE)")
 
+# The programs state their commit. An archive that Git made has it in deploy/commit, so both give the same bytes.
+commit=$(grep -xE '[0-9a-f]{40}' deploy/commit || true)
+if [[ -z $commit && -e .git ]] && commit=$(git rev-parse --quiet --verify HEAD); then
+  git diff --quiet HEAD || commit+=-modified
+fi
+
 programs=()
 for target; do
   [[ $target == *_* ]] || target=linux_$target
@@ -29,7 +35,8 @@ for target; do
   # The environment starts empty, so that no GOFLAGS, GOAMD64, GOEXPERIMENT or go.work can reach the compiler.
   env -i "${caches[@]}" GOENV=off GOWORK=off GOPROXY=off GOTOOLCHAIN=local CGO_ENABLED=0 \
     GOOS="${target%_*}" GOARCH="${target#*_}" \
-    "$go" build -trimpath -buildvcs=false -tags release -o "bin/$target/" "${packages[@]}"
+    "$go" build -trimpath -buildvcs=false -tags release -ldflags "-X github.com/tapseal/tapseal/core/daemon.commit=$commit" \
+    -o "bin/$target/" "${packages[@]}"
 done
 cd bin
 sha256sum "${programs[@]}" | tee SHA256SUMS

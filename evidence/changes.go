@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -57,6 +58,9 @@ func checkNext(a, next *wire.Accord) error {
 	t := *next.Latest()
 	if t.Name != a.Name || t.Nonce != a.Latest().Nonce {
 		return errors.New("an amendment may not change the accord's name or nonce: start from the file that \"tapseal accord terms\" writes")
+	}
+	if err := next.Own().CheckSpokenBy(build.This, wire.Replica); err != nil {
+		return err
 	}
 	if err := checkOffices(a, next); err != nil {
 		return err

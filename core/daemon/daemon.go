@@ -21,6 +21,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/node"
@@ -90,6 +91,9 @@ func (f Flags) Open(identify func(config.Secrets, *wire.Accord) (wire.Node, erro
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Key, err)
 	}
+	if err := a.Own().CheckSpokenBy(build.This, n.Role); err != nil {
+		return nil, err
+	}
 	if n.Role != wire.Replayer { // which has its checker's entry
 		if err := checkHost(given, a, n.Name, f.Listen != "", isLocal); err != nil {
 			return nil, err
@@ -124,7 +128,7 @@ func (f Flags) Serve(ctx context.Context, self *node.Self, pages http.Handler, r
 		defer server.Close()
 	}
 
-	self.Log.Info("starting", "version", Release, "pid", os.Getpid(), "accord", self.Accord().ID())
+	self.Log.Info("starting", "version", build.Release, "commit", build.This.Commit, "pid", os.Getpid(), "accord", self.Accord().ID())
 	reportStopping(ctx, self)
 	err := role(ctx, self)
 	if ctx.Err() == nil {

@@ -1,30 +1,44 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"strings"
+
+	"github.com/tapseal/tapseal/core/build"
 )
 
-// Release is the version of this source. It is written here, and not taken from a Git tag, so that a clone, a
-// shallow clone and a source archive all build the same bytes. CONTRIBUTING.md says when to change it.
-const Release = "0.1.0-dev"
-
-// Version describes this build of the named binary, in one line. A plain "go build" in a Git checkout adds the
-// commit. A reproducible build does not.
+// Version describes this build of the named binary, in one line.
 func Version(name string) string {
-	line := fmt.Sprintf("%s %s %s %s/%s", name, Release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return line
-	}
-	for _, setting := range info.Settings {
-		switch {
-		case setting.Key == "vcs.revision":
-			line += " commit " + setting.Value
-		case setting.Key == "vcs.modified" && setting.Value == "true":
-			line += " (modified)"
+	b := build.This
+	return fmt.Sprintf("%s %s %s %s/%s commit %s levels %s tap-levels %s",
+		name, b.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH, b.Commit, b.Levels, b.TapLevels)
+}
+
+func init() { build.This.Commit = findCommit() }
+
+// commit is set by deploy/build.sh, whose programs must not depend on whether Git is there.
+var commit string
+
+// findCommit returns the start of the commit's hash, with a mark if files were changed since, or "unknown".
+func findCommit() string {
+	hash, modified := strings.CutSuffix(commit, "-modified")
+	if info, ok := debug.ReadBuildInfo(); ok && hash == "" {
+		if parts := strings.Split(info.Main.Version, "-"); len(parts) == 3 { // "go install" gives a pseudo-version.
+			hash = parts[2]
+		}
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				hash = setting.Value
+			}
+			modified = modified || setting.Key == "vcs.modified" && setting.Value == "true"
 		}
 	}
-	return line
+	hash = cmp.Or(hash[:min(len(hash), 12)], "unknown")
+	if modified {
+		return hash + "-modified"
+	}
+	return hash
 }

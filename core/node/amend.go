@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -38,6 +39,14 @@ func (s *Self) SetAccord(a *wire.Accord) {
 	if after.Key != before.Key || moved && before.Role != wire.Replayer { // A replayer only dials that address.
 		s.supersede(fmt.Errorf("an amendment changed the key or address of %s; start it again as the accord now says", s.Name))
 	}
+	was, is := s.Accord().Own(), a.Own()
+	err := is.CheckSpokenBy(build.This, before.Role) // If not, it would misread what the others are about to say.
+	if err == nil && s.BeforeRaise != nil && (is.Level > was.Level || is.TapLevel > was.TapLevel) {
+		err = s.BeforeRaise(is)
+	}
+	if err != nil {
+		s.supersede(err)
+	}
 	// Store the accord last, so that whoever sees it also sees that Current has ended.
 	s.accord.Store(a)
 	time.AfterFunc(retiredGrace, s.RPC.CloseRetired)
@@ -46,5 +55,5 @@ func (s *Self) SetAccord(a *wire.Accord) {
 // Current returns a context that ends when an amendment gives this node another key or address.
 // [context.Cause] then returns an error that says so. The process should exit: only a new process can use
 // the new key or address, and what this one signs from then on may not verify.
-// It also ends, with [ErrRetired], once a retired node's work is done.
+// It also ends, with [ErrRetired], once a retired node's work is done, and with [wire.ErrLevel].
 func (s *Self) Current() context.Context { return s.current }

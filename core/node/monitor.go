@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/monitor"
 )
 
@@ -26,6 +27,10 @@ func (s *Self) Monitor() *http.ServeMux {
 	s.Gauge("amendments", "Amendments to the accord that the node knows.", func() float64 {
 		return float64(s.Accord().AmendmentCount())
 	})
+	b := build.This
+	labels := fmt.Sprintf(`{version=%q,commit=%q,levels=%q,tap_levels=%q}`, b.Version, b.Commit, b.Levels, b.TapLevels)
+	s.Gauge("build_info"+labels, "Always 1. Its labels say which build the node runs.", func() float64 { return 1 })
+	s.Gauge("level", "The accord's level in the open epoch.", func() float64 { return float64(s.Level()) })
 	s.Gauge("damaged_state_files", "State files that were found damaged, and not replaced.", monitor.Of(s.CountDamaged))
 	s.Counter("throttled_total", "Times that a caller was held to its quota, since the start.", monitor.Of(s.RPC.Throttled))
 

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/rpc"
@@ -38,6 +39,9 @@ type Self struct {
 	Drain    time.Duration // how long exchanges in progress may continue once the node is asked to stop
 	Linger   time.Duration // how much of Drain a tap serves even if it is idle
 	Balanced *bool         // whether it then closes its port; nil lets it judge by its clients
+
+	// BeforeRaise, if set, is called before the node adopts terms that raise a level. An error ends [Self.Current].
+	BeforeRaise func(*wire.Version) error
 
 	Checks singleflight.Group // lets all of its calls share one check of a slow server
 
@@ -99,6 +103,9 @@ func (s *Self) Epoch() uint64 { return s.sealed.Load() + 1 }
 
 // Policy returns the policy that is in force in the open epoch, as far as [Self.Epoch] knows that.
 func (s *Self) Policy() *wire.Policy { return &s.Accord().InForce(s.Epoch()).Policy }
+
+// Level returns the level that is in force in the open epoch, as far as [Self.Epoch] knows that. It never runs ahead.
+func (s *Self) Level() build.Level { return s.Accord().InForce(s.Epoch()).Level }
 
 // SetSealed records the last sealed epoch, from which Epoch is derived.
 func (s *Self) SetSealed(epoch uint64) { s.sealed.Store(epoch) }

@@ -31,6 +31,8 @@ type Status struct {
 
 	Amendments uint64 // the number of amendments
 	Released   uint64 // see [wire.Progress]
+
+	Upgraded uint64 // has a bit for each replica, checker and office that could follow the next level: see package ledger
 }
 
 // Progress returns the part of the status on which retirements depend.
@@ -79,13 +81,13 @@ func (c *Client) progress(ctx context.Context, known *replicapb.Progress) (*repl
 func (s Status) Message() *replicapb.Progress {
 	return &replicapb.Progress{
 		Time: int64(s.Time), Sealed: s.Sealed, Published: s.Published, Drawn: s.Drawn,
-		Settled: s.Settled, Frozen: s.Frozen, Amendments: s.Amendments, Released: s.Released,
+		Settled: s.Settled, Frozen: s.Frozen, Amendments: s.Amendments, Released: s.Released, Upgraded: s.Upgraded,
 	}
 }
 
 func statusOf(p *replicapb.Progress) Status {
 	p = cmp.Or(p, new(replicapb.Progress))
-	return Status{time.Duration(p.Time), p.Sealed, p.Published, p.Drawn, p.Settled, p.Frozen, p.Amendments, p.Released}
+	return Status{time.Duration(p.Time), p.Sealed, p.Published, p.Drawn, p.Settled, p.Frozen, p.Amendments, p.Released, p.Upgraded}
 }
 
 // Seal returns an epoch's published seal, however old, or ErrNotYet.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -22,6 +23,7 @@ type Link struct {
 	Lane    uint64        // the number of the tap's latest lane, or 0 if it has never opened one
 	Gap     bool          // whether a majority of replicas has stopped hearing from the tap
 	Silence time.Duration // how long the tap has been silent, in ledger time
+	Running wire.Running  // from the claim to that lane
 }
 
 // Links returns the state of every tap, in the accord's order.
@@ -29,7 +31,7 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (links []Link, _ error) {
 		reply, err := r.Links(ctx, &replicapb.Empty{})
 		for _, l := range reply.GetLinks() {
-			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence)})
+			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence), wire.Running{Build: l.Build, Since: l.BuildSince}})
 		}
 		return links, err
 	})
@@ -85,6 +87,10 @@ func (c *Client) nextClaim(ctx context.Context) (*wire.LaneClaim, error) {
 	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: links[i].Lane + 1}}
 	rand.Read(claim.Nonce[:])
 	claim.Mask = c.LaneMask(claim.Lane)
+	claim.Running = links[i].Running
+	if own := build.This.String(); claim.Running.Build != own {
+		claim.Running = wire.Running{Build: own, Since: max(c.Self.Machine.Now().Unix(), 0)}
+	}
 	c.Self.Sign(claim)
 	return claim, nil
 }

@@ -10,13 +10,14 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// selfSigned wraps a key in a certificate. Peers read nothing from it but the key, the protocol versions, the
+// selfSigned wraps a key in a certificate. Peers read nothing from it but the key, the build, the
 // accord's identity (version.go), and the key of a checker's replayers (gossip.go).
 func selfSigned(key ed25519.PrivateKey, accord wire.Hash, replayers wire.Key) (tls.Certificate, error) {
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: spoken.commonName(), SerialNumber: accord.String()}}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: build.This.String(), SerialNumber: accord.String()}}
 	if replayers != (wire.Key{}) {
 		template.Subject.OrganizationalUnit = []string{hex.EncodeToString(replayers[:])}
 	}

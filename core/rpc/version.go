@@ -4,52 +4,57 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file keeps apart builds that cannot understand each other, and says so. A node states the versions of the protocol
-// that it speaks in its TLS certificate, which covers gRPC and framed streams alike, at no extra round trip.
-//
-// A change that an older build would misread needs a new version. One release speaks both the old and the new, so that a
-// cluster can be upgraded a node at a time, and a later release may drop the old. The names of the protocols in the TLS
+// This file keeps apart builds that cannot understand each other, and says so. A node states its build and levels in its TLS
+// certificate, which covers gRPC and framed streams alike, at no extra round trip. Two nodes connect if they share a level.
+// What they then say goes by the accord's level, so there is nothing to negotiate. The names of the protocols in the TLS
 // handshake (ALPN) must stay as they are, since a handshake that fails over those never gets as far as the certificates.
 //
 // The certificate states the accord's identity too. A successor accord keeps every key, name and address, and its hosts
 // switch to it in any order, so a key does not show which accord its holder works under. Every call travels on a connection
 // that has passed this check, so nothing that a node does under one accord has an effect under another.
 
-// versions is a range of versions of the protocol between nodes.
-type versions struct{ oldest, newest uint16 }
-
-// spoken are the versions that this build speaks. Builds of earlier versions lack messages on which safety now rests.
-var spoken = versions{6, 6}
-
-const versionsFormat = "tapseal protocol %d-%d"
-
-// commonName returns the subject of a certificate that states the versions.
-func (v versions) commonName() string { return fmt.Sprintf(versionsFormat, v.oldest, v.newest) }
-
-// versionsOf returns the versions that a peer's certificate states. Builds that stated none spoke version 1.
-func versionsOf(state tls.ConnectionState) (v versions) {
-	if _, err := fmt.Sscanf(state.PeerCertificates[0].Subject.CommonName, versionsFormat, &v.oldest, &v.newest); err != nil {
-		return versions{1, 1}
-	}
-	return v
+// buildOf returns the build that a peer's certificate states, or nil.
+func buildOf(state tls.ConnectionState) *build.Info {
+	return build.Parse(state.PeerCertificates[0].Subject.CommonName)
 }
 
-func (v versions) String() string {
-	if v.oldest == v.newest {
-		return fmt.Sprint("version ", v.oldest)
+// checkLevels returns an error unless this node shares a tap level with a peer, and also a level if neither is a tap.
+func (e *Endpoint) checkLevels(peer wire.Node, theirs *build.Info) error {
+	switch own := build.This; {
+	case theirs == nil:
+		return errors.New("it speaks no level, so it is of a release before 0.2.0")
+	case !slices.ContainsFunc(theirs.TapLevels, own.TapLevels.Has):
+		return fmt.Errorf("it speaks tap level %s, and this build speaks %s", theirs.TapLevels, own.TapLevels)
+	case peer.Role != wire.Tap && e.node().Role != wire.Tap && !slices.ContainsFunc(theirs.Levels, own.Levels.Has):
+		return fmt.Errorf("it speaks level %s, and this build speaks %s", theirs.Levels, own.Levels)
 	}
-	return fmt.Sprintf("versions %d to %d", v.oldest, v.newest)
+	return nil
 }
 
-// versionChecks remembers the peers that were refused for their versions or their accord. The zero value is ready to use.
+// Builds returns the peer of each open connection, with the build that it states.
+func (e *Endpoint) Builds() iter.Seq2[wire.Node, *build.Info] {
+	return func(yield func(wire.Node, *build.Info) bool) {
+		for key := range e.peers.Range {
+			state := key.(*peerConn).state
+			if n, err := e.Peer(state); err == nil && buildOf(state) != nil && !yield(n, buildOf(state)) {
+				return
+			}
+		}
+	}
+}
+
+// versionChecks remembers the peers that were refused for their levels or their accord. The zero value is ready to use.
 type versionChecks struct {
 	refused sync.Map  // from a peer's name to the error of its latest connection
 	logs    sync.Map  // from a peer's name to its *rate.Sometimes
@@ -69,13 +74,12 @@ func (e *Endpoint) checkAccord(state tls.ConnectionState) error {
 	return nil
 }
 
-// checkVersion returns an error unless this node and an authenticated peer speak some version in common, and work under
+// checkVersion returns an error unless this node and an authenticated peer speak some level in common, and work under
 // one accord. Both ends call it once the handshake is complete, so both can say what is wrong.
 func (e *Endpoint) checkVersion(peer wire.Node, state tls.ConnectionState) error {
 	err, message := e.checkAccord(state), "a node works under another accord than this one; restart whichever has the wrong accord.toml"
-	if theirs := versionsOf(state); max(theirs.oldest, spoken.oldest) > min(theirs.newest, spoken.newest) {
-		err = fmt.Errorf("it speaks protocol %s, and this build speaks %s", theirs, spoken)
-		message = "a node speaks a protocol version that this one cannot; upgrade the older of the two"
+	if refusal := e.checkLevels(peer, buildOf(state)); refusal != nil {
+		err, message = refusal, "a node speaks no level that this one does; upgrade the older of the two"
 	}
 	if err == nil {
 		e.versions.refused.Delete(peer.Name)
@@ -92,7 +96,7 @@ func (e *Endpoint) checkVersion(peer wire.Node, state tls.ConnectionState) error
 	return err
 }
 
-// Incompatible returns an error if the latest connection with the named node was refused for its protocol version,
+// Incompatible returns an error if the latest connection with the named node was refused for its levels,
 // or with [ErrOtherAccord].
 func (e *Endpoint) Incompatible(name string) error {
 	refusal, _ := e.versions.refused.Load(name)

@@ -34,7 +34,7 @@ func admits(t *testing.T, server, caller *node.Self, subject string) bool {
 	return err == nil
 }
 
-func TestAPeerWithNoVersionInCommonIsRefusedAndNamedUnlessItIsTheOperators(t *testing.T) {
+func TestAPeerWithNoLevelInCommonIsRefusedAndNamedUnlessItIsTheOperators(t *testing.T) {
 	c := nodetest.New(t, nil)
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	if err != nil {
@@ -47,18 +47,31 @@ func TestAPeerWithNoVersionInCommonIsRefusedAndNamedUnlessItIsTheOperators(t *te
 	}
 	go tap.RPC.Serve(t.Context(), tap.RPC.Server())
 
+	const later = "9.0.0 commit abc levels 900,901 tap-levels " // A tap goes by the tap levels alone.
 	for _, caller := range []string{"replica-0", "gateway-0", "vault-0"} {
-		for _, subject := range []string{"tapseal protocol 700-900", "tapseal protocol 1-900", "tapseal protocol 800-800", "tapseal protocol 1-1", ""} {
-			want := strings.Contains(subject, " 1-900")
+		for _, subject := range []string{later + "700,900", later + "1,900", later + "800", "tapseal protocol 5-5", ""} {
+			want := strings.Contains(subject, " 1,900")
 			if got := admits(t, tap, c.Self(caller), subject); got != want || (tap.RPC.Incompatible(caller) == nil) != want {
 				t.Errorf("%s with %q: admitted %t, and %v", caller, subject, got, tap.RPC.Incompatible(caller))
 			}
 		}
 	}
 	text, _ := os.ReadFile(log.Name())
-	for part, want := range map[string]int{"replica-0": 1, "it speaks protocol versions 700 to 900": 1, "a gateway or a vault": 1, "gateway-0": 0, "vault-0": 0} {
+	for part, want := range map[string]int{"replica-0": 1, "it speaks tap level 700,900": 1, "a gateway or a vault": 1, "gateway-0": 0, "vault-0": 0} {
 		if strings.Count(string(text), part) != want {
 			t.Errorf("the log should have %q %d times:\n%s", part, want, text)
+		}
+	}
+}
+
+func TestNodesOtherThanTapsMustShareALevel(t *testing.T) {
+	c := nodetest.New(t, nil)
+	replica := c.Self("replica-0")
+	go replica.RPC.Serve(t.Context(), replica.RPC.Server())
+	for levels, want := range map[string]bool{"1": true, "1,900": true, "900,901": false} {
+		subject := "9.0.0 commit abc levels " + levels + " tap-levels 1 and something new"
+		if admits(t, replica, c.Self("checker-0"), subject) != want || !admits(t, replica, c.Self("tap-0"), subject) {
+			t.Errorf("with levels %s, a checker should be admitted: %t, and a tap always", levels, want)
 		}
 	}
 }

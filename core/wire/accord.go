@@ -12,6 +12,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/canon"
 )
 
@@ -139,9 +140,16 @@ type Terms struct {
 	// CheckersDrawKey is the checkers' public key for that function. Its secret half is derived from the opening key's.
 	CheckersDrawKey Key `toml:"checkers_draw_key"`
 
+	// Level is the edition of what nodes send, sign and store, and TapLevel of what taps speak and clients verify. If left
+	// out, each is 1.
+	Level    build.Level `toml:"level,omitempty"`
+	TapLevel build.Level `toml:"tap_level,omitempty"`
+
 	Policy Policy  `toml:"policy"`
 	Models []Model `toml:"model"`
 	Nodes  []Node  `toml:"node"`
+
+	unknown map[string]int64 // the optional keys of a later level than this build's
 }
 
 func (t *Terms) Code(c *canon.Coder) {
@@ -152,6 +160,7 @@ func (t *Terms) Code(c *canon.Coder) {
 	c.Fixed(t.DrawKey[:])
 	c.Fixed(t.CheckersDrawKey[:])
 	t.Policy.code(c)
+	t.codeOptional(c)
 	canon.List(c, &t.Models, func(m *Model, c *canon.Coder) {
 		c.Name(&m.Name)
 		m.Profile.code(c)
@@ -196,7 +205,6 @@ func (p *Policy) code(c *canon.Coder) {
 	c.U64(&p.VolumeBytes)
 	c.U32(&p.MaxSamples)
 	p.Compute.code(c)
-	p.codeOptional(c)
 }
 
 // CodeDuration encodes or decodes a duration as nanoseconds. It rejects a negative one.
@@ -224,6 +232,7 @@ func (a *Accord) check(nodesAreChecked bool) error {
 	want(t.Name != "" && canon.IsLabel(t.Name), "the accord needs a name of %s, not %q", label, t.Name)
 	want(t.Operator != Key{} && t.OpeningKey != Key{} && t.DrawKey != Key{} && t.CheckersDrawKey != Key{}, "the accord needs the operator's key, the opening key and both draw keys")
 	want(t.DrawKey != t.CheckersDrawKey || t.DrawKey == Key{}, "the office and the checkers must have different draw keys")
+	want(0 <= t.TapLevel && t.TapLevel <= t.Level, "level must be at least 1, and tap_level from 1 to level")
 	for i, d := range p.durations() {
 		want(d.Duration > 0, "policy.%s is missing, or is not a positive length of time", durationKeys[i])
 	}
@@ -320,7 +329,7 @@ type memo struct {
 
 // NewAccord validates the first terms of an accord. The caller must not change them afterwards.
 func NewAccord(t Terms) (*Accord, error) {
-	a := &Accord{Name: t.Name, terms: t, memo: new(memo)}
+	a := &Accord{Name: t.Name, terms: t.withLevels(), memo: new(memo)}
 	for _, m := range t.Models {
 		added := &declared{Model: m}
 		if m.Check() == nil { // Only valid terms can be encoded.

@@ -199,6 +199,9 @@ func (a *Accord) withEdits(t Terms, e *edits) (*Accord, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := a.Own().checkRaised(next.Own()); err != nil {
+		return nil, err
+	}
 	for _, role := range []Role{Replica, Checker} {
 		if !slices.Equal(a.Own().Names(role), next.Own().Names(role)) {
 			return nil, fmt.Errorf("an amendment may replace a %s's key or host, but not add, remove or rename one", role)

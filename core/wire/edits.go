@@ -151,7 +151,7 @@ func (a *Accord) edited(t Terms, e *edits) (*Accord, error) {
 		return nil, err
 	}
 	t.Models, t.Nodes = nil, nodes
-	next.terms = t
+	next.terms = t.withLevels()
 	if !keepsAll(e.models, len(a.models.list)) {
 		next.models = newCatalogue(models)
 		kept := make([]bool, len(a.models.list))

@@ -10,18 +10,18 @@ import (
 )
 
 func TestFieldsHaveOneEncodingHoweverTheyAreTyped(t *testing.T) {
-	var typed, decoded Policy
+	var typed, decoded Terms
 	text := "hold = 2\n[fields]\ndrop = \"\"\"responses.b,\r\n chat.a  chat.a\"\"\"\nrefuse = 'messages.c=no'"
-	if err := toml.Unmarshal([]byte(text), &typed); err != nil || typed.Fields.check() != nil {
-		t.Fatal(err, typed.Fields.check())
+	if err := toml.Unmarshal([]byte(text), &typed.Policy); err != nil || typed.Policy.Fields.check() != nil {
+		t.Fatal(err, typed.Policy.Fields.check())
 	}
 	data := canon.Encode(typed.codeOptional)
-	if err := canon.Decode(data, decoded.codeOptional); err != nil || decoded.Fields != typed.Fields.Sorted() || decoded.Hold != 2 {
-		t.Errorf("%+v became %+v: %v", typed.Fields, decoded.Fields, err)
+	if err := canon.Decode(data, decoded.codeOptional); err != nil || decoded.Policy.Fields != typed.Policy.Fields.Sorted() || decoded.Policy.Hold != 2 {
+		t.Errorf("%+v became %+v: %v", typed.Policy.Fields, decoded.Policy.Fields, err)
 	}
 	for i := range data {
 		for bit := range 8 {
-			changed, p := bytes.Clone(data), new(Policy)
+			changed, p := bytes.Clone(data), new(Terms)
 			changed[i] ^= 1 << bit
 			if canon.Decode(changed, p.codeOptional) == nil && !bytes.Equal(canon.Encode(p.codeOptional), changed) {
 				t.Errorf("%q is a second encoding", changed)

@@ -51,7 +51,15 @@ type LaneClaim struct {
 	// Mask hides the index of a record in a receipt: see [Release.MaskIndex]. It is secret, because neither clients nor
 	// the operator are shown a lane claim. A tap derives it from its key and the lane, so a repeated claim has the same mask.
 	Mask Hash
+	// Running is empty in claims from before the levels.
+	Running Running
 	Signed
+}
+
+// Running is a tap's own word on its build.
+type Running struct {
+	Build string // as from [build.Info.String]
+	Since int64  // when it first claimed a lane with that build after any other, in Unix seconds by its own clock
 }
 
 func (*LaneClaim) Kind() string             { return "lane" }
@@ -62,9 +70,22 @@ func (l *LaneClaim) Verify(a *Accord) error { return l.Lane.checkWriter(a, l) }
 func (l *LaneClaim) Tag() LaneTag { return LaneTag(l.Nonce[:]) }
 
 func (l *LaneClaim) Body(c *canon.Coder) {
-	l.Lane.Code(c)
+	const hasBuild = 1 << 63
+	marked := l.Lane
+	if l.Running.Build != "" {
+		marked.Number |= hasBuild
+	}
+	marked.Code(c)
+	if c.Reading() {
+		l.Lane, l.Running = LaneID{marked.Tap, marked.Number &^ hasBuild}, Running{}
+	}
 	l.Nonce.Code(c)
 	l.Mask.Code(c)
+	if marked.Number&hasBuild != 0 {
+		c.Name(&l.Running.Build)
+		canon.I64(c, &l.Running.Since)
+		c.Require(l.Running.Build != "", "a lane's build is empty")
+	}
 }
 
 // A FinishReason says why an exchange ended.

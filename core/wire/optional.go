@@ -5,11 +5,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/canon"
 )
 
-// This file encodes the parts of a policy that may be left out. A key that is left out adds nothing to the encoding,
-// so a new key changes no accord's identity, and a client can skip keys that it does not know.
+// This file encodes the parts of the terms that may be left out. A key that is left out adds nothing to the encoding,
+// so a new key changes no accord's identity. Taps and clients pass over the keys of a later level than their own.
 
 // optionalKeys returns those keys, by their names in accord.toml.
 func (p *Policy) optionalKeys() map[string]*int64 {
@@ -36,9 +37,19 @@ func (p *Policy) optionalKeys() map[string]*int64 {
 	return keys
 }
 
-func (p *Policy) codeOptional(c *canon.Coder) {
+// maxUnknownKeys is how many optional keys all later levels may add, before the tap level must rise.
+const maxUnknownKeys = 256
+
+func (t *Terms) codeOptional(c *canon.Coder) {
 	const hasSchedule, hasKeys = 1, 2
+	p := &t.Policy
 	keys := p.optionalKeys()
+	raised, tapRaised := int64(t.Level-1), int64(t.TapLevel-1) // So level 1 adds nothing to the encoding.
+	keys["level_raised"], keys["tap_level_raised"] = &raised, &tapRaised
+	for name, value := range t.unknown {
+		keys[name] = &value
+	}
+	unknown := map[string]int64{}
 	set := func() (names []string) {
 		for name, value := range keys {
 			if *value > 0 {
@@ -58,14 +69,28 @@ func (p *Policy) codeOptional(c *canon.Coder) {
 		p.Schedule.code(c)
 	}
 	if parts&hasKeys != 0 {
-		canon.ListUpTo(c, uint32(len(keys)+maxFieldRules), &names, func(name *string, c *canon.Coder) {
+		canon.ListUpTo(c, uint32(len(keys)+maxFieldRules+maxUnknownKeys), &names, func(name *string, c *canon.Coder) {
 			c.Name(name)
 			if c.Reading() && p.Fields.readKey(*name) {
 				keys[*name] = new(int64)
 			}
-			canon.I64(c, cmp.Or(keys[*name], new(int64)))
-			c.Require(!strings.HasPrefix(*name, fieldKey) || keys[*name] != nil && *keys[*name] == 1, "a field's key is malformed")
+			value := cmp.Or(keys[*name], new(int64))
+			canon.I64(c, value)
+			c.Require(!strings.HasPrefix(*name, fieldKey) || keys[*name] != nil && *value == 1, "a field's key is malformed")
+			if keys[*name] == nil {
+				keys[*name], unknown[*name] = value, *value
+			}
 		})
-		c.Require(len(names) > 0 && slices.Equal(names, set()), "a policy's keys are unknown, empty or out of order")
+		c.Require(len(names) > 0 && slices.Equal(names, set()), "a policy's keys are empty or out of order")
+	}
+	if !c.Reading() {
+		return
+	}
+	t.Level, t.TapLevel = build.Level(max(raised, 0)+1), build.Level(max(tapRaised, 0)+1)
+	c.Require(min(t.Level, t.TapLevel) > 0, "a level is too high")
+	*t = t.withLevels()
+	if len(unknown) > 0 {
+		t.unknown = unknown
+		c.Require(t.Level > build.Newest, "a policy's keys are unknown")
 	}
 }

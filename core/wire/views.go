@@ -1,6 +1,10 @@
 package wire
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tapseal/tapseal/core/build"
+)
 
 // An accord holds every version of its terms, and the last may not be in force for months. So code must say which it means:
 //
@@ -13,6 +17,8 @@ import "slices"
 // A Version is one version of an accord's terms. For its models, use [Accord.At]. The caller must not change it.
 type Version struct {
 	Operator, OpeningKey, DrawKey, CheckersDrawKey Key
+
+	Level, TapLevel build.Level
 
 	Policy Policy
 	Nodes  []Node
@@ -27,7 +33,7 @@ func (a *Accord) InForce(epoch uint64) *Version { return a.At(epoch).Own() }
 // a result of [Accord.At], [Accord.Since] or [Accord.Amend].
 func (a *Accord) Own() *Version {
 	t := &a.terms
-	return &Version{t.Operator, t.OpeningKey, t.DrawKey, t.CheckersDrawKey, t.Policy, t.Nodes, a}
+	return &Version{t.Operator, t.OpeningKey, t.DrawKey, t.CheckersDrawKey, t.Level, max(t.TapLevel, 1), t.Policy, t.Nodes, a}
 }
 
 // Node returns the node with the given name, if these terms list one.

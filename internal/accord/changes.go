@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
@@ -103,6 +104,19 @@ func Describe(before *wire.Accord, m *wire.Amendment) []string {
 
 // describe adds all the other changes to what is said of the models.
 func describe(was, is wire.Terms, said []string, from uint64) []string {
+	for _, level := range []struct {
+		name    string
+		was, is build.Level
+		who     string
+	}{
+		{"level", was.Level, is.Level, "Every node but the taps"},
+		{"tap level", was.TapLevel, is.TapLevel, "Every node, and every user's package,"},
+	} {
+		if level.is > max(level.was, 1) {
+			said = append(said, fmt.Sprintf("From epoch %d, the %s is %d. %s needs a release that speaks it as soon as this is signed, "+
+				"and none can go back to an earlier one.", from, level.name, level.is, level.who))
+		}
+	}
 	said = append(said, describeNodes(was.Nodes, is.Nodes, from)...)
 	for _, part := range []struct {
 		name    string

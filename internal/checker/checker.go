@@ -144,7 +144,9 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		return err
 	}
 	self.SetReady(func() error { return cmp.Or(c.checkOpeningKey(), c.checkReplayers(), probes.err()) })
-	self.SetDetails(node.Details{Answer: func(question string) bool { return accord.AnswerAsChecker(self.Secrets, question) }})
+	self.SetDetails(node.Details{Answer: func(question string) bool {
+		return accord.AnswerAsChecker(self.Secrets, question) || ledger.AnswerAboutReplayers(self, question)
+	}})
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return c.serve(ctx) })
 	remind := func(ctx context.Context) {

@@ -182,7 +182,7 @@ type accordProposeCmd struct {
 	From  uint64        `required:"" xor:"when" placeholder:"EPOCH" help:"The first epoch under the new terms. Leave the office enough time to sign."`
 	In    time.Duration `required:"" xor:"when" placeholder:"TIME" help:"Instead, take the first epoch that begins after this long, as in 24h."`
 	Out   string        `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
-	Force bool          `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen; or change the vaults so that service waits for them."`
+	Force bool          `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen; change the vaults so that service waits for them; or raise the level, and so stop the nodes that cannot follow."`
 	newKeyFlag
 }
 
@@ -249,7 +249,7 @@ func (c accordProposeCmd) propose(ctx context.Context, terms func(*wire.Accord) 
 		return nil, err
 	}
 	if !c.Force {
-		if err := c.checkVaults(ctx, a, m.Terms); err != nil {
+		if err := errors.Join(c.checkVaults(ctx, a, m.Terms), c.checkCanFollow(ctx, a, m.Terms)); err != nil {
 			return nil, err
 		}
 	}
@@ -272,6 +272,15 @@ func (c accordProposeCmd) checkVaults(ctx context.Context, a *wire.Accord, t wir
 		}
 	}
 	return health.CheckVaultsToAdd(ctx, inside, a, t)
+}
+
+// checkCanFollow asks the nodes whether they speak the levels of the terms t, with whichever keys the folder has.
+func (f ClientFlags) checkCanFollow(ctx context.Context, a *wire.Accord, t wire.Terms) error {
+	outside, inside, err := ClientFlags{Dir: f.Dir}.selvesUnder(a)
+	if err != nil {
+		return err
+	}
+	return health.CheckCanFollow(ctx, outside, inside, t)
 }
 
 // longestNotice guards against a mistyped epoch. Amendments apply in order, and none can be taken back.

@@ -27,7 +27,7 @@ type accordEnactCmd struct {
 	ClientFlags
 	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
 	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
-	Force    bool   `help:"Take a replica out of service even if that leaves the ledger without a majority or stops its seals, as when its key is stolen; give the checkers keys that no running one holds; or keep a retired office's draw key."`
+	Force    bool   `help:"Take a replica out of service even if that leaves the ledger without a majority or stops its seals, as when its key is stolen; give the checkers keys that no running one holds; keep a retired office's draw key; or raise the level, and so stop the nodes that cannot follow."`
 	newKeyFlag
 }
 
@@ -90,7 +90,7 @@ func (c accordEnactCmd) enact(ctx context.Context, m *wire.Amendment) error {
 		drawKey := accord.CheckDrawKeyLeaves(a, terms)
 		if !c.Force {
 			spared := errors.Join(health.CheckReplicasToSpare(ctx, self, *terms), health.CheckSealsGoOn(a, *terms))
-			if err := errors.Join(spared, c.checkOpeningKeys(ctx, self, terms), drawKey); err != nil {
+			if err := errors.Join(spared, c.checkOpeningKeys(ctx, self, terms), drawKey, health.CheckCanFollow(ctx, self, nil, *terms)); err != nil {
 				return err
 			}
 		} else if drawKey != nil { // --force may have been meant for something else.

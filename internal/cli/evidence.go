@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -119,6 +120,9 @@ func (c verifyCmd) Run() error {
 	}
 	a, err := config.LoadAccord(c.Accord)
 	if err != nil {
+		return err
+	}
+	if err := a.Own().CheckSpokenBy(build.This, wire.Office); err != nil { // Sound evidence might look unsound.
 		return err
 	}
 	if start, _ := in.Peek(len(recount.DossierHeader)); string(start) == recount.DossierHeader {

@@ -29,7 +29,7 @@ func TestFsckJudgesTheFoldersOfOtherRoles(t *testing.T) {
 	}
 	amended := filepath.Join(c.Data, "amended.toml")
 	leaves := chapter.Of(disk.Folder(filepath.Join(c.Data, "log")), a.Domain("log-leaves"), "leaves", chapter.Epochs, 1)
-	want(0, process.MarkFormat(c.Data))
+	want(0, process.MarkLevel(c.Data, 1))
 	want(0, config.UpdateAccord(amended, a), leaves.Put(1, []byte("root")))
 	want(1, os.WriteFile(amended, []byte("damaged"), 0o600))
 	want(2, leaves.Disk.Write(leaves.Name, 9, []byte{0x55}))

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
@@ -126,7 +127,7 @@ func (c registerCmd) Run(ctx context.Context) (err error) {
 		defer monitor.Close()
 		go (&http.Server{Handler: registerMonitor(r, self), ReadHeaderTimeout: 10 * time.Second}).Serve(monitor)
 	}
-	log.Info("starting", "version", daemon.Release, "roster", roster.ID(), "url", address)
+	log.Info("starting", "version", build.Release, "roster", roster.ID(), "url", address)
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, stop := context.WithCancel(ctx)

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
+	"github.com/tapseal/tapseal/core/build"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/health"
 )
 
@@ -13,6 +17,12 @@ type statusCmd struct {
 	ClientFlags
 	All bool `help:"Also list the healthy nodes. With --json they are always listed."`
 	OutputFlags
+}
+
+// A statusRow is a line of the survey, with its node's build if that is known.
+type statusRow struct {
+	health.Line
+	*build.Info
 }
 
 func (c statusCmd) Run(ctx context.Context) error {
@@ -26,21 +36,33 @@ func (c statusCmd) Run(ctx context.Context) error {
 		lines = health.Survey(ctx, outside, inside)
 	}
 	nodes, unchecked, unwell := len(cmp.Or(outside, inside).Accord().Directory().StayingNodes()), 0, 0
+	var answering []string
 	for _, l := range lines {
+		if l.State != health.Down {
+			answering = append(answering, l.Name)
+		}
 		if l.State == health.NotChecked {
 			unchecked++
 		} else if l.State != health.OK {
 			unwell++
 		}
 	}
+	builds := health.Builds(ctx, outside, inside, answering)
 	if !c.All && !c.JSON {
 		lines = slices.DeleteFunc(lines, func(l health.Line) bool {
 			return (l.State == health.OK || l.State == health.NotChecked) && l.Detail == ""
 		})
 	}
-	err = PrintRows(c.OutputFlags, lines, "NAME\tSTATE\tDETAIL\tWHAT TO DO", func(l health.Line) string {
+	rows := make([]statusRow, len(lines))
+	for i, l := range lines {
+		rows[i] = statusRow{l, builds[l.Name]}
+	}
+	err = PrintRows(c.OutputFlags, rows, "NAME\tSTATE\tDETAIL\tWHAT TO DO", func(l statusRow) string {
 		return fmt.Sprintf("%s\t%s\t%s\t%s", l.Name, l.State, l.Detail, l.Advice)
 	})
+	if err == nil && !c.JSON {
+		printBuilds(cmp.Or(outside, inside).Accord(), builds)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -58,4 +80,20 @@ func (c statusCmd) Run(ctx context.Context) error {
 		fmt.Println("The operator's nodes and the taps are well. The other parties' nodes were NOT checked: the operator's keys cannot reach them.")
 	}
 	return nil
+}
+
+// printBuilds says which nodes run which build.
+func printBuilds(a *wire.Accord, builds map[string]*build.Info) {
+	runBy := map[string][]string{}
+	for _, name := range slices.Sorted(maps.Keys(builds)) {
+		runBy[builds[name].String()] = append(runBy[builds[name].String()], name)
+	}
+	fmt.Printf("The accord has level %d.\n", a.Own().Level)
+	for _, b := range slices.Sorted(maps.Keys(runBy)) {
+		who := strings.Join(runBy[b], ", ")
+		if len(runBy) == 1 {
+			who = "each node that was asked"
+		}
+		fmt.Printf("Release %s: %s.\n", b, who)
+	}
 }

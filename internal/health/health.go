@@ -47,7 +47,7 @@ const (
 	NoIdleWork State = "no-idle-work"   // the accord accounts for compute, and a gateway lacks a working idle worker
 	Lost       State = "lost"           // some confirmed data is gone
 
-	Incompatible State = "incompatible" // it speaks no version of the protocol that this build does, or works under another accord
+	Incompatible State = "incompatible" // it speaks no level that this build does, or works under another accord
 	Conflict     State = "conflict"     // an outside witness has seen another history
 )
 
@@ -97,7 +97,7 @@ const amendmentAdvice = "check its network, over which it gets amendments within
 
 const damageAdvice = "its log names the file, which it replaces by itself; check that its disk is sound"
 
-const versionAdvice = "upgrade the older of the two, by way of a release that speaks both versions; nodes with no version in common refuse each other"
+const versionAdvice = "upgrade the older of the two, by way of a release that speaks both levels; nodes with no level in common refuse each other"
 
 const accordAdvice = `restart it with this accord.toml, after "tapseal loss resume" on its host if this is a successor; or else this accord.toml is the wrong one`
 
@@ -283,7 +283,7 @@ func lastNewKey(a *wire.Accord, name string) int {
 	return 0
 }
 
-// incompatible returns the error with which any of the identities, which may be nil, refused a node's protocol version or accord.
+// incompatible returns the error with which any of the identities, which may be nil, refused a node's levels or accord.
 func incompatible(n wire.Node, selves ...*node.Self) (err error) {
 	for _, self := range selves {
 		if self != nil {
@@ -324,14 +324,22 @@ func lacksAmendments(ctx context.Context, outside, inside *node.Self, n wire.Nod
 func askNode(ctx context.Context, outside, inside *node.Self, n wire.Node, question string) State {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
-	self := outside
-	if n.Role.Inside() || n.Role == wire.Tap {
-		self = inside
-	}
-	if self == nil || n.Addr == "" {
+	self := identityFor(outside, inside, n)
+	if self == nil {
 		return NotChecked
 	}
 	return ask(ctx, self, n, question)
+}
+
+// identityFor returns the identity that can dial a node, or nil.
+func identityFor(outside, inside *node.Self, n wire.Node) *node.Self {
+	switch {
+	case n.Addr == "":
+		return nil
+	case n.Role.Inside() || n.Role == wire.Tap:
+		return inside
+	}
+	return outside
 }
 
 // checkPublic checks that a tap's public address accepts a connection.

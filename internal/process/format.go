@@ -9,23 +9,26 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file stops a node from running on a data folder that a later release has written. Each store has a version of
-// its own, but a store cannot notice a file that it has never heard of, and would take the data in it for lost.
+// This file stops a node from running on a data folder that may hold something of a later level than its build's. A store
+// cannot notice a file that it has never heard of, and would take the data in it for lost.
+//
+// A node marks its folder as soon as it hears of an amendment that raises the level, and before it acts on that. Each store
+// converts its own files once the level is in force. So a folder with no such mark has nothing of that level, whenever the node died.
 
-// dataFormat is the format of the data folders that this build writes. Raise it with any change to what is on disk that
-// an earlier build would misread or overlook. [Migrate] converts the folders of earlier formats.
-const dataFormat = 6
+// A folder holds an empty file for each level that it has been marked with. A name, unlike content, cannot be torn. The name is
+// formatMark and a number, which goes on from the five data formats before the levels, so that their releases refuse it too.
+const (
+	formatMark          = "format-"
+	formatsBeforeLevels = 5
+)
 
-// A folder of format N holds an empty file named formatMark + N. A name, unlike content, cannot be torn. A folder with no
-// such file is of format 1.
-const formatMark = "format-"
-
-// CheckFormat fails if a data folder is of a later format than this build knows. The folder may be missing.
-func CheckFormat(dir string) error { return checkFormat(dir, dataFormat) }
+// CheckFormat fails if a data folder is of a later level than this build's. The folder may be missing.
+func CheckFormat(dir string) error { return checkFormat(dir, formatsBeforeLevels+int(build.Newest)) }
 
 func checkFormat(dir string, known int) error {
 	entries, err := os.ReadDir(dir)
@@ -35,7 +38,8 @@ func checkFormat(dir string, known int) error {
 	for _, entry := range entries {
 		digits, marked := strings.CutPrefix(entry.Name(), formatMark)
 		if format, err := strconv.Atoi(digits); marked && err == nil && format > known {
-			return fmt.Errorf("%s is a data folder of format %d, and this release reads only up to format %d: run the later release that wrote it", dir, format, known)
+			return fmt.Errorf("%s is a data folder of level %d, and this release speaks only %s: run the later release that wrote it",
+				dir, format-formatsBeforeLevels, build.This.Levels)
 		}
 	}
 	return nil
@@ -47,13 +51,23 @@ func IsMarked(dir string) bool {
 	return len(marks) > 0
 }
 
-// MarkFormat marks a data folder as being of this build's format, so that earlier builds refuse it. Call it before the role
-// starts, but after every check that may refuse the folder.
-func MarkFormat(dir string) error { return markFormat(dir, dataFormat) }
+// MarkFolder marks a node's folder with the level of some terms, so that builds which do not speak it refuse the folder. Call it
+// before the role starts, but after every check that may refuse the folder. Only a role with a store needs a disk to write to.
+func MarkFolder(self *node.Self, terms *wire.Version) error {
+	role, level := self.Node().Role, terms.Level
+	if role == wire.Tap {
+		level = terms.TapLevel
+	}
+	err := MarkLevel(self.Dir, level)
+	if _, hasStore := Stores[role]; !hasStore {
+		return nil
+	}
+	return err
+}
 
-// markFormat durably marks a data folder as being of a format. It must come before the first write in that format.
-func markFormat(dir string, format int) error {
-	mark := filepath.Join(dir, fmt.Sprint(formatMark, format))
+// MarkLevel durably marks a data folder with a level.
+func MarkLevel(dir string, level build.Level) error {
+	mark := filepath.Join(dir, fmt.Sprint(formatMark, formatsBeforeLevels+level))
 	if _, err := os.Stat(mark); err == nil {
 		return nil // so that a start needs no write to a disk that is full
 	}

@@ -4,15 +4,17 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tapseal/tapseal/core/build"
 )
 
-func TestOnlyADataFolderOfALaterFormatIsRefused(t *testing.T) {
+func TestOnlyADataFolderOfALaterLevelIsRefused(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "not made yet")
-	for _, format := range []int{dataFormat, dataFormat + 1} {
+	for _, level := range []build.Level{build.Newest, build.Newest + 1} {
 		if err := CheckFormat(dir); err != nil {
 			t.Fatal(err)
 		}
-		if err := markFormat(dir, format); err != nil {
+		if err := MarkLevel(dir, level); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -24,10 +26,10 @@ func TestOnlyADataFolderOfALaterFormatIsRefused(t *testing.T) {
 // A build of format 2 cannot parse a probe report of the third form, and would end with a panic on a replica that has saved one.
 func TestBuildsThatCannotReadTheNewestReportsRefuseTheFolder(t *testing.T) {
 	dir := t.TempDir()
-	if err := MarkFormat(dir); err != nil {
+	if err := MarkLevel(dir, 1); err != nil {
 		t.Fatal(err)
 	}
-	if err := checkFormat(dir, 2); err == nil {
-		t.Error("a build of format 2 would run on it")
+	if err := checkFormat(dir, formatsBeforeLevels); err == nil {
+		t.Error("a build from before the levels would run on it")
 	}
 }

@@ -80,6 +80,7 @@ func (f Flags) RunAlone(ctx context.Context, role daemon.Role) error {
 	if err := CheckFormat(f.Data); err != nil {
 		return err
 	}
+	self.BeforeRaise = func(terms *wire.Version) error { return MarkFolder(self, terms) }
 	pages := self.Monitor()
 	if f.Profile {
 		pages.Handle("/debug/pprof/", http.DefaultServeMux)

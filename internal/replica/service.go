@@ -83,6 +83,7 @@ type service struct {
 	verdicts verdictCache
 	latest   atomic.Pointer[progress]      // the last that was computed
 	shown    atomic.Pointer[quorum.Status] // the last whose facts a majority is known to have saved
+	upgraded atomic.Uint64                 // see [ledger.Upgraded]
 }
 
 // A reading is how a call gets its state: copier.read for an answer that must never go back, or else copier.fresh.
@@ -165,10 +166,10 @@ func (s *service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progre
 		state = s.longPoll(ctx, state, func(state rules.State) bool {
 			// Ledger time changes at every tick, so leave it out of the comparison with what the caller knows.
 			reply = s.progress(state).Message()
-			reply.Time = req.Known.GetTime()
+			reply.Time, reply.Upgraded = req.Known.GetTime(), req.Known.GetUpgraded()
 			return req.Known == nil || !proto.Equal(reply, req.Known)
 		})
-		reply.Time = int64(s.clock.Now())
+		reply.Time, reply.Upgraded = int64(s.clock.Now()), s.upgraded.Load()
 		// Most new facts do not change the status, and need not be spread for it.
 		status := s.timeless(state)
 		if shown := s.shown.Load(); shown == nil || *shown != status {
@@ -185,7 +186,11 @@ func (s *service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) 
 	return answerQueued(ctx, s, s.copier.polling(!isRepeated(ctx)), func(state rules.State) (*pb.LinkList, error) {
 		reply := new(pb.LinkList)
 		for _, l := range state.Links(s.fencer.lastHeard()) {
-			reply.Links = append(reply.Links, &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence)})
+			link := &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence)}
+			if claim := state.LaneClaim(wire.LaneID{Tap: l.Tap, Number: l.Lane}); claim != nil {
+				link.Build, link.BuildSince = claim.Running.Build, claim.Running.Since
+			}
+			reply.Links = append(reply.Links, link)
 		}
 		return reply, nil
 	})

@@ -41,6 +41,7 @@ func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, 
 	progress := s.progress(state)
 	reply := &pb.StandByReply{Progress: progress.Message(), Nonce: nonce[:], Revealed: progress.revealed}
 	reply.Prompt, reply.Unfetched = prompt, s.revealer.stopwatch.Unfetched(s.uptime())
+	reply.Progress.Upgraded = s.upgraded.Load()
 	reply.Progress.Pledging = s.guard.checkPledgeHeld(state) != nil
 	reply.LostOpening = s.losses.first(state.LastArchived())
 	reply.OrdinaryOpening, reply.RoomBeyond = s.divideRoom(state)
@@ -65,7 +66,9 @@ func (s *service) divideRoom(state rules.State) (ordinary, beyond uint64) {
 // and soon enough that none seems to be away.
 func (s *service) holdStandby(ctx context.Context, state rules.State, tap string) rules.State {
 	known := s.timeless(state)
-	if !rpc.Knows(ctx, known.Message()) {
+	told := known.Message()
+	told.Upgraded = s.upgraded.Load()
+	if !rpc.Knows(ctx, told) {
 		return state
 	}
 	for due := sleep.NextBeat(3 * wire.StandbyEvery); ; state = s.local() {

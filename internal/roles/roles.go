@@ -76,8 +76,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 	if f.Replayer && role != wire.Replayer {
 		return fmt.Errorf(`--replayer needs a replayer's key, but this is the key of %s: run "tapseal keys replayer" on the checker's host, and bring only the file that it writes`, self.Name)
 	}
-	_, hasStore := process.Stores[role] // The other roles may have no disk to write to.
-	if err := process.MarkFormat(self.Dir); err != nil && hasStore {
+	if err := process.MarkFolder(self, self.Accord().Own()); err != nil {
 		return err
 	}
 	if err := process.Migrate(self); err != nil && role == wire.Office { // which must not forget the last root

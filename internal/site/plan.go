@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -119,6 +120,10 @@ func (p Plan) terms(assigned []Assignment) wire.Terms {
 		}
 	}
 	terms := wire.Terms{Name: p.Name, Policy: p.Policy, Models: p.Models}
+	terms.Level = build.This.Levels[0] // so that a party with the release before can take part
+	if oldest := build.This.TapLevels[0]; oldest > 1 {
+		terms.TapLevel = oldest
+	}
 	for _, at := range assigned {
 		role, number := SplitName(at.Name)
 		n := wire.Node{Name: at.Name, Role: wire.Role(role), Party: at.party}

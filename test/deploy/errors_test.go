@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -142,7 +142,7 @@ func TestAWrongAccordAndAReplacedKeyAreNamedAsSuch(t *testing.T) {
 	}
 	c.RestartWith("tap-0", "--key", key, "--accord", c.desk.Accord())
 	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
-	if !strings.Contains(string(must(os.ReadFile(c.Node("tap-0").Log))), `"version":"`+daemon.Release+`"`) {
+	if !strings.Contains(string(must(os.ReadFile(c.Node("tap-0").Log))), `"version":"`+build.Release+`"`) {
 		t.Error("the tap's log does not say which release it runs")
 	}
 

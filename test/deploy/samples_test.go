@@ -127,7 +127,7 @@ func TestFsckDoesNotCallASampleOfAnEarlierFormatDamaged(t *testing.T) {
 	data := filepath.Join(string(dir), "data/vault-0")
 	must(0, os.MkdirAll(filepath.Join(data, "drawn"), 0o700))
 	write(filepath.Join(data, "drawn/0000000001-0000000"), "it has no checksum")
-	must(0, process.MarkFormat(data))
+	must(0, process.MarkLevel(data, 1))
 	if got := harness.Run(t, "fsck", "--accord", dir.Accord(), data); got.Exit != 0 || !strings.Contains(got.Stdout, "none of 1 samples") {
 		t.Errorf("it gives %+v", got)
 	}

@@ -1387,6 +1387,7 @@ type Progress struct {
 	Released      uint64                 `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`  // see wire.Progress
 	Reminder      []byte                 `protobuf:"bytes,9,opt,name=reminder,proto3" json:"reminder,omitempty"`   // the tap's wire.Reminder, if the caller asked for proof
 	Pledging      bool                   `protobuf:"varint,10,opt,name=pledging,proto3" json:"pledging,omitempty"` // in a StandByReply: a slot awaits reminders, which a tap sends soon after any progress
+	Upgraded      uint64                 `protobuf:"varint,11,opt,name=upgraded,proto3" json:"upgraded,omitempty"` // see quorum.Status
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,6 +1492,13 @@ func (x *Progress) GetPledging() bool {
 	return false
 }
 
+func (x *Progress) GetUpgraded() uint64 {
+	if x != nil {
+		return x.Upgraded
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Known         *Progress              `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
@@ -1549,6 +1557,8 @@ type Link struct {
 	Lane          uint64                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
 	Gap           bool                   `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`
 	Silence       int64                  `protobuf:"varint,4,opt,name=silence,proto3" json:"silence,omitempty"` // nanoseconds
+	Build         string                 `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`      // these two are the wire.Running of the lane's claim
+	BuildSince    int64                  `protobuf:"varint,6,opt,name=build_since,json=buildSince,proto3" json:"build_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1607,6 +1617,20 @@ func (x *Link) GetGap() bool {
 func (x *Link) GetSilence() int64 {
 	if x != nil {
 		return x.Silence
+	}
+	return 0
+}
+
+func (x *Link) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Link) GetBuildSince() int64 {
+	if x != nil {
+		return x.BuildSince
 	}
 	return 0
 }
@@ -2312,7 +2336,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06halted\x18\x14 \x01(\bR\x06halted\x12\x1d\n" +
 	"\n" +
 	"cold_notes\x18\x15 \x01(\fR\tcoldNotes\x12\x1a\n" +
-	"\bchapters\x18\x16 \x01(\fR\bchapters\"\x90\x02\n" +
+	"\bchapters\x18\x16 \x01(\fR\bchapters\"\xac\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\x04R\x06sealed\x12\x1c\n" +
@@ -2326,15 +2350,19 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\breleased\x18\b \x01(\x04R\breleased\x12\x1a\n" +
 	"\breminder\x18\t \x01(\fR\breminder\x12\x1a\n" +
 	"\bpledging\x18\n" +
-	" \x01(\bR\bpledging\"V\n" +
+	" \x01(\bR\bpledging\x12\x1a\n" +
+	"\bupgraded\x18\v \x01(\x04R\bupgraded\"V\n" +
 	"\rStatusRequest\x12/\n" +
 	"\x05known\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\x05known\x12\x14\n" +
-	"\x05prove\x18\x02 \x01(\bR\x05prove\"X\n" +
+	"\x05prove\x18\x02 \x01(\bR\x05prove\"\x8f\x01\n" +
 	"\x04Link\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\x04R\x04lane\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x18\n" +
-	"\asilence\x18\x04 \x01(\x03R\asilence\"7\n" +
+	"\asilence\x18\x04 \x01(\x03R\asilence\x12\x14\n" +
+	"\x05build\x18\x05 \x01(\tR\x05build\x12\x1f\n" +
+	"\vbuild_since\x18\x06 \x01(\x03R\n" +
+	"buildSince\"7\n" +
 	"\bLinkList\x12+\n" +
 	"\x05links\x18\x01 \x03(\v2\x15.tapseal.replica.LinkR\x05links\"8\n" +
 	"\n" +

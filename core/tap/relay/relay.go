@@ -49,7 +49,7 @@ type Relay struct {
 	mu       sync.Mutex
 	changed  sleep.Signal     // given whenever the fields below may have changed
 	replies  map[string]reply // each replica's latest
-	status   quorum.Status    // what a majority has reported; no field ever decreases
+	status   quorum.Status    // what a majority has reported; no field but Upgraded ever decreases
 	duty     duty
 	news     map[string]time.Time // when each replica last told of progress, or failed to answer
 	draws    map[uint64]*draw     // of the epochs after status.Settled, as far as they have been fetched
@@ -268,6 +268,7 @@ func (r *Relay) learn(replica string, latest reply) {
 	s.Sealed, s.Published = agreed(s.Sealed, (*pb.Progress).GetSealed), agreed(s.Published, (*pb.Progress).GetPublished)
 	s.Drawn, s.Settled = agreed(s.Drawn, (*pb.Progress).GetDrawn), agreed(s.Settled, (*pb.Progress).GetSettled)
 	s.Frozen, s.Released = agreed(s.Frozen, (*pb.Progress).GetFrozen), agreed(s.Released, (*pb.Progress).GetReleased)
+	s.Upgraded = agreed(0, (*pb.Progress).GetUpgraded) // Honest replicas soon say the same.
 	r.noteRollback()
 	r.noteRoom()
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/standing"
@@ -20,6 +21,10 @@ type Link struct {
 	Tap    string `json:"tap"`
 	Silent bool   `json:"silent"` // whether the tap is silent now
 	Gaps   []Gap  `json:"gaps"`   // oldest first
+
+	// Build is what the tap says that it runs, and BuildSince when it began to, by its own clock. Both may be unknown.
+	Build      *build.Info `json:"build,omitempty"`
+	BuildSince time.Time   `json:"build_since,omitzero"`
 }
 
 // A Gap is a stretch of real time in which a link was not recording, or in which traffic was concealed.
@@ -40,6 +45,11 @@ func (q *query) links(c standing.CoverageClaim, from time.Time) []Link {
 	for _, l := range c.Links {
 		link := Link{Tap: l.Tap, Gaps: []Gap{}}
 		link.Silent = slices.ContainsFunc(q.snapshot.Links, func(now quorum.Link) bool { return now.Tap == l.Tap && (now.Gap || now.Lane == 0) })
+		for _, now := range q.snapshot.Links {
+			if b := build.Parse(now.Running.Build); now.Tap == l.Tap && b != nil && now.Running.Since >= 0 && now.Running.Since < 1<<36 {
+				link.Build, link.BuildSince = b, time.Unix(now.Running.Since, 0).UTC()
+			}
+		}
 		for _, g := range l.Gaps {
 			link.Gaps = append(link.Gaps, Gap{choose(g.Cause == standing.InspectionDown, inspectionDown, notRecording), g.From, g.To})
 		}

@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	legacy "github.com/tapseal/tapseal/internal/oldreceipt/page"
 	"github.com/tapseal/tapseal/js"
@@ -192,6 +194,7 @@ func (c *console) ready(w http.ResponseWriter, _ *http.Request) {
 	if len(c.conflictingWitnesses()) > 0 {
 		w.Header().Set(epochlog.ConflictHeader, "1")
 	}
+	w.Header().Set(ledger.BuildHeader, build.This.String())
 	if c.self.CountDamaged() > 0 {
 		w.Header().Set("Tapseal-"+node.AskDamaged, "1")
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/standing"
@@ -35,6 +36,7 @@ var helpers = template.FuncMap{
 	"filename":    filename,
 	"timeline":    plotTimeline,
 	"exact":       exactDuration,
+	"thisBuild":   build.This.String,
 	"timeAtMost":  timeAtMost,
 	"zeroHash":    func(h wire.Hash) bool { return h == wire.Hash{} },
 	"share":       standing.FormatShare,

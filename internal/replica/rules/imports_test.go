@@ -15,7 +15,7 @@ const module = "github.com/tapseal/tapseal/"
 
 // The lists are of what is allowed, so that a new import is refused until somebody has thought about it.
 var (
-	purePackages = []string{"evidence", "core/canon", "core/wire", "internal/replica/kv", "internal/replica/recovery", "internal/replica/rules"}
+	purePackages = []string{"evidence", "core/build", "core/canon", "core/wire", "internal/replica/kv", "internal/replica/recovery", "internal/replica/rules"}
 
 	pureImports = []string{
 		"bytes", "cmp", "encoding/base64", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math",

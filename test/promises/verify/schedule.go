@@ -129,6 +129,10 @@ func (a *Accord) NextRelease(text []byte) int {
 func (a *Accord) claim(r *reader) (lane Lane, mask Hash) {
 	body := r.at
 	lane, _, mask = r.lane(), r.hash(), r.hash()
+	if lane.Number>>63 == 1 { // It states its tap's build, and since when.
+		lane.Number -= 1 << 63
+		_, _ = r.name(), r.u64()
+	}
 	r.require(a.signed(r, body, anyEpoch, "lane", "tap") == lane.Tap, "a lane is opened by another tap")
 	return lane, mask
 }
