@@ -71,3 +71,7 @@ We had guessed that moving code alone would give 16,000. That guess came from an
 
 Closing the known losses and leaks added about 2,000 lines to the tap: [padding](padding.md), [amendments as edits](amendment-edits.md), [reminders](reminders.md), vouchers, [state files](state-files.md) and running counts. Removing the spares gave back under 200.
 A search by name found about 450 lines that the tap links and never calls, and 200 more in other roles' branches. So moving code cannot bring it back to 20,000. That needs a mechanism to go, such as the second transport, or the parsers in the key's process.
+
+## The limit, raised to 31,000
+
+The tap had 28,500 lines, and the fixes of the known losses and outages added about 2,000. They are leases, the sharing of room, a true `/health` with connections' tenures and the PROXY protocol, the APIs' required members and refusals, the second digest, and the table of signers. Each removes a wrong answer or a way to stop the site, and we found none that could live outside the box.

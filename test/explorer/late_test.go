@@ -31,7 +31,8 @@ func exploreExtension(t *testing.T, seed uint64) {
 
 	a, all := &action{run: r, counter: &totals.faults}, r.Names()
 	absent := oneOf(rng, r.Names(oneOf(rng, "checker", "checker", "office", "vault"))...)
-	if a.take(absent); roleOf(absent) == "vault" {
+	a.take(absent)
+	if roleOf(absent) == "vault" {
 		a.take(vaultData)
 	}
 	over := a.begin(all, "cut the power of every node, and keep %s off", absent)
