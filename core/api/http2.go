@@ -73,11 +73,13 @@ type http2Conn struct {
 	closing  bool          // out ends with GOAWAY, and no stream is open
 	flushed  chan struct{} // closed once nothing more will be written
 
-	dismissed bool   // the client has been told to leave; see [server.drain]
-	python    bool   // its library drops its open streams at a GOAWAY
-	finalID   uint32 // the highest that is still served
-	pinged    int64  // what sent was at the last ping; see holdDrain
-	arrived   int64  // and at the last that the client has answered
+	dismissed   bool   // the client has been told to leave; see [server.drain]
+	python      bool   // its library drops its open streams at a GOAWAY
+	fragile     bool   // it may be Python's or Node's, some of whose releases do so too
+	justRefused bool   // its latest response was a 429
+	finalID     uint32 // the highest that is still served
+	pinged      int64  // what sent was at the last ping; see holdDrain
+	arrived     int64  // and at the last that the client has answered
 }
 
 // serveHTTP2 serves a connection until it is closed, or ctx ends. Its first bytes have already been read, into unread.
@@ -147,7 +149,9 @@ func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
 	}
 	streams, _ := settings.Value(http2.SettingMaxConcurrentStreams)
 	headers, _ := settings.Value(http2.SettingMaxHeaderListSize)
-	c.python = streams == 100 && headers == 64<<10 // httpx. A header would not do, since a proxy passes on its clients'.
+	c.python = streams == 100 && headers == 64<<10      // httpx. A header would not do, since a proxy passes on its clients'.
+	_, minds := settings.Value(http2.SettingEnablePush) // Proxies and nearly all libraries turn that off, but not Node.
+	c.fragile = c.python || !minds
 	var hello bytes.Buffer
 	ours := http2.NewFramer(&hello, nil)
 	_ = ours.WriteSettings(

@@ -11,8 +11,7 @@ import (
 // on. The caller holds c.mu.
 func (c *http2Conn) dismiss() {
 	c.holdDrain() // Python's client takes no ping after GOAWAY.
-	// Any GOAWAY may cost Python's client a stream that it has yet to read, so it is not sent away only to spread the load.
-	due := c.server.sendsAway(c.socket) || c.socket.stranded() || !c.python && c.socket.outstayed()
+	due := c.server.sendsAway(c.socket) || c.outstayed()
 	if c.dismissed || c.closing || !due || c.lastID == 0 || c.python && len(c.streams) > 0 {
 		return
 	}
@@ -21,6 +20,13 @@ func (c *http2Conn) dismiss() {
 	}
 	c.dismissed = true
 	c.sendAway(4 * min(c.lastID-min(c.lastID, c.finalID), maxStreams))
+}
+
+// outstayed reports whether to send the client away because its tenure is over. A fragile one may lose any request that is
+// under way, so it is told only when it is idle and being refused anyway. The caller holds c.mu.
+func (c *http2Conn) outstayed() bool {
+	harmless := len(c.streams) == 0 && (c.justRefused || c.socket.stranded())
+	return (!c.fragile || harmless) && c.socket.outstayed()
 }
 
 // sendAway sends some pings, and then GOAWAY. Python's threads take turns to read, and one whose stream has ended must

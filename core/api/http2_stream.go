@@ -227,8 +227,9 @@ func (st *stream) answer(json []byte, e *openai.Error) {
 // accept makes out the next part of the response, and sends the headers before the first.
 func (st *stream) accept(out output) {
 	if !st.begun && (len(out.body) > 0 || out.last) {
-		st.conn.socket.noteRefusal(out.refusal)
 		status, headers := st.conn.server.describe(make([]string, 0, 20), st.form, &out, st.call != nil && st.call.stream)
+		st.conn.socket.noteRefusal(out.refusal)
+		st.conn.justRefused = status == http.StatusTooManyRequests
 		st.conn.headers(st.id, status, headers)
 		st.begun = true
 	}

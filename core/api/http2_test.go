@@ -38,7 +38,12 @@ type framedClient struct {
 // dialHTTP2 returns a client whose settings the server has acknowledged.
 func (s *stage) dialHTTP2(settings ...http2.Setting) *framedClient {
 	conn, in := s.dial(http2.ClientPreface)
-	c := &framedClient{Framer: http2.NewFramer(conn, in), t: s.T, conn: conn}
+	return greet(s.T, conn, in, settings...)
+}
+
+// greet exchanges settings on a connection that has had its preface.
+func greet(t *testing.T, conn net.Conn, in io.Reader, settings ...http2.Setting) *framedClient {
+	c := &framedClient{Framer: http2.NewFramer(conn, in), t: t, conn: conn}
 	c.encoder, c.ReadMetaHeaders, c.AllowIllegalWrites = hpack.NewEncoder(&c.block), hpack.NewDecoder(4096, nil), true
 	c.WriteSettings(settings...)
 	next[*http2.SettingsFrame](c)

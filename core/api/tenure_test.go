@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
@@ -22,6 +24,7 @@ import (
 type tenant struct {
 	t                   *testing.T
 	client              *http.Client
+	dial                func() (net.Conn, error)
 	url                 string
 	dials               atomic.Int32
 	overloaded, failing atomic.Bool
@@ -29,7 +32,7 @@ type tenant struct {
 }
 
 func withTenant(t *testing.T, test func(*tenant)) {
-	for name, http2 := range map[string]bool{"http1": false, "http2": true} {
+	for name, second := range map[string]bool{"http1": false, "http2": true} {
 		t.Run(name, func(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
 				network := sim.NetworkOf(t)
@@ -39,6 +42,7 @@ func withTenant(t *testing.T, test func(*tenant)) {
 					t.Fatal(err)
 				}
 				c := &tenant{t: t, url: "http://" + address}
+				c.dial = func() (net.Conn, error) { return machine.Dial(t.Context(), address) }
 				go api.Serve(t.Context(), l, openaitest.Backend(c.answer), api.Options{
 					Overloaded: func(bool) bool { return c.overloaded.Load() },
 					Serves:     func() bool { return !c.failing.Load() },
@@ -48,8 +52,8 @@ func withTenant(t *testing.T, test func(*tenant)) {
 					c.dials.Add(1)
 					return machine.Dial(ctx, address)
 				}
-				transport.Protocols.SetHTTP1(!http2)
-				transport.Protocols.SetUnencryptedHTTP2(http2)
+				transport.Protocols.SetHTTP1(!second)
+				transport.Protocols.SetUnencryptedHTTP2(second)
 				c.client = &http.Client{Transport: transport}
 				defer transport.CloseIdleConnections()
 				test(c)
@@ -158,5 +162,38 @@ func TestHealthFailsWhileTheBackendCannotServe(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// Like Node, this client does not turn off server push.
+func TestAClientThatDropsItsStreamsAtAGoAwayIsSentNoneWhileItIsServed(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		conn, err := c.dial()
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		defer conn.Close()
+		io.WriteString(conn, http2.ClientPreface)
+		node, id := greet(c.t, conn, conn), uint32(1)
+		ask := func(status int, meanwhile func()) {
+			node.post(id, streamed)
+			node.wantStatus(id, status)
+			meanwhile()
+			for !next[*http2.DataFrame](node).StreamEnded() {
+			}
+			id += 2
+		}
+		c.slow.Store(true)
+		for range 30 {
+			ask(http.StatusOK, func() {})
+		}
+		ask(http.StatusOK, func() {
+			c.failing.Store(true)
+			time.Sleep(4 * time.Second)
+			c.failing.Store(false)
+		})
+		c.overloaded.Store(true)
+		ask(http.StatusTooManyRequests, func() {})
+		next[*http2.GoAwayFrame](node)
 	})
 }
