@@ -58,3 +58,5 @@ A loop over the accounting alone, three runs on one core of a busy machine:
 ## Tests that were changed
 
 `TestNearlyFullVaultsFinishStreamsAndAdmitAgainOncePruned` filled the vaults with one client's prompts, which is now refused. It fills the rest with the open stream's text. Its checks are the same.
+
+`TestReplicasThatStartedApartMakeRoomTogether` sent ten prompts of 8 MB under one key, which may now hold only nine. They have ten keys.

@@ -152,6 +152,9 @@ func (r *revealer) keepNotes(_ context.Context, state rules.State) error {
 			break
 		}
 	}
+	if r.lanes.Crowded() { // The vaults keep the text meanwhile.
+		r.change(func(state rules.State) kv.Txn { return state.NoteNoRoom(state.LastDrawn() + 1) })
+	}
 	verdicts := state.NoteVerdicts(r.counts) // Counting is slow, so it is done before the store is locked.
 	r.change(func(rules.State) kv.Txn { return verdicts }, rules.State.Date, rules.State.BackdateSeal, r.stopwatch.SavePutOff)
 	state = r.local()

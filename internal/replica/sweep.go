@@ -13,7 +13,7 @@ import (
 )
 
 // An epoch's openings are usually deleted together, when the epoch is archived. If they do not all fit on the replicas' disks, the
-// epoch never gets that far. So a replica whose disk is full sweeps: it deletes its own copy of two kinds of blob.
+// epoch never gets that far. Nor are more drawn while they crowd it. So a replica whose disk is full or crowded sweeps: it deletes its own copy of two kinds of blob.
 //
 //   - An opening on whose challenges every checker has voted, or whose challenges have had verdicts for thirdVoteWait. That
 //     never becomes false.
@@ -35,6 +35,8 @@ func (s *sweeper) start(t *tasks) {
 	t.repeat("sweeping unnamed blobs", time.Second/2, s.sweepUnnamed)
 	t.repeat("sweeping blobs of later epochs", time.Second/2, s.sweepAhead)
 }
+
+func (s *sweeper) lacksRoom() bool { return s.lanes.Full() != nil || s.lanes.Crowded() }
 
 // thirdVoteWait is how long a full replica keeps an opening for the third checker. Two make a verdict, so one that is down or slow must
 // not stop the audit and the service.
@@ -64,7 +66,7 @@ func (s *sweeper) sweepVoted() task {
 	return func(_ context.Context, state rules.State) error {
 		before := judgedAt
 		judgedAt = map[wire.Hash]time.Time{}
-		for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn && s.lanes.Full() != nil; epoch++ {
+		for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn && s.lacksRoom(); epoch++ {
 			free, judged, _ := state.SortOpenings(epoch, s.lanes.ListBlobs(epoch))
 			for _, hash := range judged {
 				judgedAt[hash] = cmp.Or(before[hash], time.Now())
@@ -83,7 +85,7 @@ func (s *sweeper) sweepVoted() task {
 
 // sweepUnnamed is the task that deletes the second kind.
 func (s *sweeper) sweepUnnamed(ctx context.Context, state rules.State) error {
-	if s.lanes.Full() == nil && !s.lanes.WantsSweep() {
+	if !s.lacksRoom() && !s.lanes.WantsSweep() {
 		return nil
 	}
 	doomed, unnamed := map[wire.Hash]bool{}, map[uint64][]wire.Hash{}
@@ -123,7 +125,7 @@ func (s *sweeper) sweepUnnamed(ctx context.Context, state rules.State) error {
 
 // sweepAhead is the task that deletes the blobs of epochs that have not begun. Only a liar stores those.
 func (s *sweeper) sweepAhead(ctx context.Context, state rules.State) error {
-	if s.lanes.Full() == nil {
+	if !s.lacksRoom() {
 		return nil
 	}
 	ahead := s.lanes.BlobsAfter(state.LastSealed() + 1)

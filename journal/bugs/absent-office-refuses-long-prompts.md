@@ -8,6 +8,8 @@
 
 **Fix.** Only the three epochs that can be opened at once count. A tap's charges halve for each epoch that is archived, or that joins the wait for a draw.
 
-**Cost.** When the office returns, the backlog's openings may not all fit. The replicas then take them an epoch at a time.
+**An independent test of that fix** let the office return after 21 epochs of long prompts. Draws waited only for reveals, so openings came faster than the checkers replayed them. They filled the replicas, and every client got 503 for 17 to 22 s. Now a replica takes no further draw while openings hold a third of its room for them.
 
-**Test.** `TestLongPromptsAreServedWhileNoOfficeDraws`.
+**Cost.** A replica that is so crowded also deletes openings that lack only their third vote, as a full one does.
+
+**Test.** `TestLongPromptsAreServedWhileNoOfficeDraws` and `TestABacklogsOpeningsDoNotFillTheReplicas`.

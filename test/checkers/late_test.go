@@ -1,6 +1,7 @@
 package checkers
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -84,6 +85,36 @@ func TestNoModelIsBroughtBackWhileTheCheckersLackItsEngines(t *testing.T) {
 		c.WaitSealed(c.Amend(c.SetModels("nano", "small")))
 		if a := c.Post("tap-0", askFor("small")); !strings.Contains(string(a.Response), "model_not_attested") {
 			t.Errorf("a request got %d", a.Status)
+		}
+	})
+}
+
+// The backlog's openings are over twice what the replicas have room for, and the vaults open them faster than they are replayed.
+func TestABacklogsOpeningsDoNotFillTheReplicas(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.New(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=2s", "--policy=probe=1000h")
+		for _, name := range c.Names("replica") {
+			free, total, _ := c.Disk(name).Space()
+			c.Disk(name).SetFree(60<<20 - (total - free))
+		}
+		c.Restart(c.Names()...)
+		c.WaitReady(c.Names()...)
+		c.Kill("office")
+		stop := c.StartLoad(bubble.Load{Rate: 2, Key: "an agent", Body: func(n int) string {
+			return bubble.Request(fmt.Sprint(n, strings.Repeat("a", 600<<10)), 1, false)
+		}})
+		time.Sleep(50 * time.Second)
+		if failed := stop().Failed(); len(failed) > 0 {
+			t.Fatalf("%d long prompts were refused", len(failed))
+		}
+		c.Pause("replayer")
+		c.Restart("office")
+		stop = c.StartLoad(bubble.Load{Rate: 2})
+		time.Sleep(20 * time.Second)
+		c.Resume("replayer")
+		c.WantClean()
+		if failed := stop().Failed(); len(failed) > 0 {
+			t.Errorf("%d short requests failed, the first with %d", len(failed), failed[0].Status)
 		}
 	})
 }

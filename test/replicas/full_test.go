@@ -129,7 +129,8 @@ func TestReplicasThatStartedApartMakeRoomTogether(t *testing.T) {
 		c.waitEpochs(1)
 		var answers []bubble.Answer
 		for i := range 10 {
-			answers = append(answers, c.Post("tap-0", bubble.Request(fmt.Sprint(i, strings.Repeat("a", 8e6)), 20, false)))
+			key := fmt.Sprint("client-", i) // One client may not have so much of the room.
+			answers = append(answers, c.PostAs(key, "tap-0", bubble.Request(fmt.Sprint(i, strings.Repeat("a", 8e6)), 20, false)))
 		}
 		c.leaveFree(reserve*3/4, "replica") // room for one opening of the oldest epoch at a time
 		c.Restart("office-0")

@@ -108,6 +108,13 @@ func (s *Store) RoomForOpenings() uint64 {
 	return inc.space.Load().above(newWork + newWork/2)
 }
 
+// Crowded reports whether openings take over half as much room as they leave. No further epoch should then be drawn, so
+// that those under way still fit, and the taps' records too.
+func (s *Store) Crowded() bool {
+	inc := s.current.Load()
+	return inc != nil && inc.blobs.Passing() > max(s.RoomForOpenings()/2, inc.space.Load().reserve/4)
+}
+
 // ListBlobs returns the hashes of the blobs that this replica holds of an epoch, even while it is catching up.
 func (s *Store) ListBlobs(epoch uint64) []wire.Hash {
 	if inc := s.current.Load(); inc != nil {

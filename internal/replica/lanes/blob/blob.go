@@ -155,6 +155,21 @@ func (s *Store) Size(epoch uint64, hash wire.Hash) int {
 	return int(it.size)
 }
 
+// Passing returns the bytes of all the listed blobs that are not permanent.
+func (s *Store) Passing() (bytes uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for epoch, e := range s.epochs {
+		if epoch == Permanent {
+			continue
+		}
+		for _, it := range e.byHash {
+			bytes += uint64(it.size)
+		}
+	}
+	return bytes
+}
+
 // Put returns once the blobs are durable. The commit point is the rename of their pack,
 // so a crash leaves all of them or none. Blobs that the store already has are not stored again.
 func (s *Store) Put(epoch uint64, blobs [][]byte) error {
