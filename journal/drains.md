@@ -50,4 +50,4 @@ That guess let [any client close a link](bugs/one-request-closes-a-draining-link
 
 ## What is left
 
-A connection that the kernel has accepted in the instant before the port closes is reset.
+A connection that the kernel had accepted in the instant before the port closed was reset, [until a filter came first](bugs/closing-port-resets-connections.md).

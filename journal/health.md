@@ -28,7 +28,7 @@ A TCP balancer chooses only for new connections, so a true `/health` was not eno
 Only the last closes an idle HTTP/1.1 connection, since that can lose a request which crosses it. There the request would have been refused anyway.
 
 We first sent GOAWAY to every HTTP/2 client but httpx, whose threads take turns to read, and fail if they find that frame. An independent test then showed that undici 6 and 7 destroy the socket at any GOAWAY. With no fault they lost a request at each tenure's end, and all their streams when the replicas paused for 4 s.
-Node's clients are known by not turning off server push, which proxies and nearly all other libraries do. Both kinds are now sent away only while they have no stream, and are being refused anyway (`TestAClientThatDropsItsStreamsAtAGoAwayIsSentNoneWhileItIsServed`). So their load evens out only once a tap refuses it. A drain still costs undici its open streams, as it did before.
+Node's clients are known by not turning off server push, which proxies and nearly all other libraries do, or [by undici 7's settings](balancers.md#nodes-client). Both kinds are now sent away only while they have no stream, and are being refused anyway (`TestAClientThatDropsItsStreamsAtAGoAwayIsSentNoneWhileItIsServed`). So their load evens out only once a tap refuses it. A drain still costs undici its open streams, as it did before.
 
 ## A frozen tap
 

@@ -58,7 +58,7 @@ func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 		if err != nil {
 			if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {
 				defer context.AfterFunc(ctx, func() { socket.Close() })()
-				c.answer(new(head), nil, errCleartext)
+				c.answerCleartext()
 			} else {
 				s.awaitTick()
 			}
@@ -74,6 +74,16 @@ func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 	}
 	socket.SetMode(nonblock.Direct)
 	return c
+}
+
+// answerCleartext answers a client that speaks no TLS to a server that does. That is an error, unless it asks for /health:
+// a balancer that passes TLS through may be unable to speak it, as Traefik's check is.
+func (c *conn) answerCleartext() {
+	json, e := []byte(nil), errCleartext
+	if c.socket.asksHealth {
+		json, e = c.server.health(false)
+	}
+	c.answer(&head{form: form{closing: true}}, json, e)
 }
 
 // run serves the connection until it is closed, or ctx ends.

@@ -2,7 +2,7 @@ package api
 
 import (
 	"cmp"
-	"io"
+	"net"
 	"strings"
 	"time"
 )
@@ -28,7 +28,7 @@ const (
 //  2. Clients with open connections are told to leave. HTTP/1 can say so only in a response, so each such connection
 //     may bring one more request. If there is a balancer, the port closes, so that it tries its next server.
 //  3. Once no call is left, or Options.Drain has passed, the rest are cut. A short drain skips stage 2.
-func (s *server) drain(port io.Closer) {
+func (s *server) drain(port net.Listener) {
 	drain, linger := s.Drain, s.Linger
 	lately := func(asked *time.Time) bool { return asked != nil && time.Since(*asked) < watchedFor }
 	if lately(s.lastHealth.Load()) {
@@ -47,7 +47,7 @@ func (s *server) drain(port io.Closer) {
 	time.Sleep(min(linger, drain))
 	s.awaitIdle(began.Add(open), 0)
 	if drain > open && (closes || !s.serveOn(began.Add(drain))) {
-		port.Close()
+		closePort(port)
 		s.closed.Store(true)
 		s.leave()
 		s.awaitIdle(began.Add(drain), lastCall)

@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -181,4 +182,40 @@ func TestWhoMayCloseADrainingServersPortByARequestUnderAnotherName(t *testing.T)
 		})
 	}
 	all.Wait()
+}
+
+// A balancer tries another server if its connection is refused, but not if that is accepted and then reset.
+func TestAClosingPortResetsNoConnection(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		api.Serve(ctx, slowToAccept{l.(*net.TCPListener)}, openaitest.Backend(nil),
+			api.Options{Drain: time.Minute, Linger: 50 * time.Millisecond, Balanced: true})
+	})
+	stop()
+	for range 8 {
+		running.Go(func() {
+			for conn, err := net.Dial("tcp", l.Addr().String()); err == nil; conn, err = net.Dial("tcp", l.Addr().String()) {
+				io.WriteString(conn, "GET /v1/models HTTP/1.0\r\n\r\n")
+				if response, err := io.ReadAll(conn); !bytes.HasPrefix(response, []byte("HTTP/1.1 200")) {
+					t.Errorf("a connection was accepted, and got %q and %v", response, err)
+				}
+				conn.Close()
+			}
+		})
+	}
+	running.Wait()
+}
+
+// slowToAccept leaves connections waiting in the kernel, as a busy server does.
+type slowToAccept struct{ *net.TCPListener }
+
+func (l slowToAccept) Accept() (net.Conn, error) {
+	time.Sleep(5 * time.Millisecond)
+	return l.TCPListener.Accept()
 }

@@ -18,6 +18,7 @@ type head struct {
 	form
 	host, path     string
 	forwarded      bool         // a proxy says that it passed the request on
+	forwardedFor   string       // the last X-Forwarded-For
 	length         int          // of the body, or -1 if that is not declared
 	agent          string       // User-Agent
 	receipts       string       // ReceiptsHeader
@@ -60,7 +61,9 @@ func (h *head) add(name, value string) bool {
 		h.compressed = h.compressed || value != "" && !strings.EqualFold(value, "identity")
 	case is("Anthropic-Version"):
 		h.anthropic = true
-	case is("X-Forwarded-For"), is("X-Forwarded-Proto"), is("X-Real-IP"), is("Forwarded"), is("Via"):
+	case is("X-Forwarded-For"):
+		h.forwarded, h.forwardedFor = true, value
+	case is("X-Forwarded-Proto"), is("X-Real-IP"), is("Forwarded"), is("Via"):
 		h.forwarded = true
 	case is("Upgrade"):
 		h.upgrades = h.upgrades || strings.EqualFold(value, "websocket")

@@ -150,8 +150,9 @@ func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
 	streams, _ := settings.Value(http2.SettingMaxConcurrentStreams)
 	headers, _ := settings.Value(http2.SettingMaxHeaderListSize)
 	c.python = streams == 100 && headers == 64<<10      // httpx. A header would not do, since a proxy passes on its clients'.
-	_, minds := settings.Value(http2.SettingEnablePush) // Proxies and nearly all libraries turn that off, but not Node.
-	c.fragile = c.python || !minds
+	_, minds := settings.Value(http2.SettingEnablePush) // Proxies and nearly all libraries turn that off, but not undici 6.
+	window, _ := settings.Value(http2.SettingInitialWindowSize)
+	c.fragile = c.python || !minds || settings.NumSettings() == 1 || settings.NumSettings() == 2 && window == 256<<10 // undici 7
 	var hello bytes.Buffer
 	ours := http2.NewFramer(&hello, nil)
 	_ = ours.WriteSettings(

@@ -50,6 +50,8 @@ type places struct {
 	mu     sync.Mutex
 	all    share
 	shares map[client]*share
+
+	addresses atomic.Int64 // that hold a place
 }
 
 // A share is what is held by everybody, by an address, or by a key at an address.
@@ -132,6 +134,9 @@ func (ps *places) insert(p *place) {
 	for i, s := range p.shares {
 		p.in[i] = s.held.PushBack(p)
 	}
+	if p.shares[1].size() == 1 {
+		ps.addresses.Add(1)
+	}
 	p.compare()
 }
 
@@ -187,6 +192,9 @@ func (ps *places) remove(p *place) {
 			delete(ps.shares, who)
 		}
 	}
+	if p.shares[1].size() == 0 {
+		ps.addresses.Add(-1)
+	}
 	clear(p.in[:])
 	p.compare()
 }
@@ -238,7 +246,7 @@ func withLeaving(limit int) int64 { return int64(limit + min(limit/2, 512)) }
 
 // reserve finds a place for a call. stopUpload must end the request if its body is still coming, and else do nothing.
 func (s *server) reserve(h *head, from *socket, stopUpload func()) (_ reservation, ok bool) {
-	who := client{from.place.address, keyOf(&h.headers)}
+	who := client{from.clientAddress(h), keyOf(&h.headers)}
 	s.callPlaces.mu.Lock()
 	h.modest = s.callPlaces.rival(who) != nil
 	s.callPlaces.mu.Unlock()

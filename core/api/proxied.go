@@ -13,8 +13,9 @@ import (
 	"time"
 )
 
-// This file takes a client's address from a balancer, by versions 1 and 2 of HAProxy's PROXY protocol. The address
-// decides only whose share a connection and its calls count against. It is neither recorded nor passed on.
+// This file takes a client's address from a balancer: by versions 1 and 2 of HAProxy's PROXY protocol, or from
+// X-Forwarded-For if the balancer ends TLS. The address decides only whose share a connection and its calls count
+// against. It is neither recorded nor passed on.
 
 // A Network is an IP address, or a range of them such as 10.0.0.0/24.
 type Network struct{ netip.Prefix }
@@ -38,13 +39,28 @@ func peerOf(c net.Conn) netip.Addr {
 	return peer.Addr().Unmap().WithZone("")
 }
 
-// sendsProxyHeader reports whether an address is a named balancer's. Its connections must begin with the header. If they
-// only might, a client behind a balancer that sends none could send its own.
-func (s *server) sendsProxyHeader(peer netip.Addr) bool {
-	return slices.ContainsFunc(s.ProxyProtocolFrom, func(n Network) bool { return n.Contains(peer) })
+func within(networks []Network, peer netip.Addr) bool {
+	return slices.ContainsFunc(networks, func(n Network) bool { return n.Contains(peer) })
 }
 
-// adoptClient reads the header of a named balancer's connection, and moves the connection to its client's share.
+// clientAddress returns the hash of the address that a request counts against. A named proxy appends its client's to
+// X-Forwarded-For, perhaps with a port. Whatever comes before that is the client's own word.
+func (s *socket) clientAddress(h *head) uint64 {
+	if !s.forwards {
+		return s.place.address
+	}
+	last := strings.TrimSpace(h.forwardedFor[strings.LastIndexByte(h.forwardedFor, ',')+1:])
+	if host, _, err := net.SplitHostPort(last); err == nil {
+		last = host
+	}
+	if client, err := netip.ParseAddr(last); err == nil {
+		return addressOf(client.Unmap().WithZone(""))
+	}
+	return s.place.address
+}
+
+// adoptClient reads the PROXY header of a named balancer's connection, and moves the connection to its client's share.
+// The header must be there. If it only might, a client behind a balancer that sends none could send its own.
 func (s *socket) adoptClient() error {
 	_ = s.SetReadDeadline(time.Now().Add(s.server.ClientTimeout))
 	client, err := readProxyHeader(s)

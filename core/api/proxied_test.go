@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,4 +111,63 @@ func TestABalancersAddressIsReadAsPeopleTypeIt(t *testing.T) {
 			t.Errorf("%q gives %v and %v", typed, n, err)
 		}
 	}
+}
+
+func TestANamedProxyTellsItsClientsApartByXForwardedFor(t *testing.T) {
+	chargedFor := func(s *stage, values ...string) space.Client {
+		request := head(len(unstreamed)) + unstreamed
+		for _, value := range values {
+			request = strings.Replace(request, "\r\n\r\n", "\r\nX-Forwarded-For: "+value+"\r\n\r\n", 1)
+		}
+		_, in := s.dial(request)
+		call := await(s.T, s.calls)
+		call.Release(&link.Piece{Finish: wire.Stop}, nil)
+		s.read(in)
+		return call.Client
+	}
+	withAndWithoutTLS(t, api.Options{ForwardedForFrom: fromLoopback.ProxyProtocolFrom}, func(s *stage) {
+		var clients []space.Client
+		for _, alike := range [][][]string{
+			{{"192.0.2.1"}, {"192.0.2.2, 192.0.2.1"}, {"192.0.2.2", "192.0.2.1"}, {"192.0.2.1:50000"}, {"::ffff:192.0.2.1"}},
+			{{"192.0.2.2"}},
+			{{"2001:db8::1"}, {"[2001:db8::2]:50000"}}, // one network
+			{nil, {"unknown"}, {"192.0.2.1, unknown"}}, // the proxy itself
+		} {
+			first := chargedFor(s, alike[0]...)
+			if slices.Contains(clients, first) {
+				s.Errorf("%q is taken for an earlier client", alike[0])
+			}
+			clients = append(clients, first)
+			for _, values := range alike {
+				if chargedFor(s, values...) != first {
+					s.Errorf("%q is not the client of %q", values, alike[0])
+				}
+			}
+		}
+	})
+	withAndWithoutTLS(t, api.Options{}, func(s *stage) {
+		if chargedFor(s, "192.0.2.1") != chargedFor(s) {
+			s.Error("anybody may choose an address")
+		}
+	})
+}
+
+// Traefik's check of a TCP service sends a fixed text, and speaks no TLS.
+func TestATLSServerAnswersOnlyHealthInTheClear(t *testing.T) {
+	var failing atomic.Bool
+	options := fromLoopback
+	options.Serves = func() bool { return !failing.Load() }
+	s := newTLSStage(t, options)
+	s.tls = nil
+	want := func(path string, status int) {
+		t.Helper()
+		_, in := s.dial("PROXY UNKNOWN\r\nGET " + path + " HTTP/1.0\r\n\r\n")
+		if r := s.read(in); r.StatusCode != status {
+			t.Errorf("%s got %s, want %d", path, r.Status, status)
+		}
+	}
+	want("/health", http.StatusOK)
+	want("/v1/models", http.StatusBadRequest)
+	failing.Store(true)
+	want("/health", http.StatusServiceUnavailable)
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -57,11 +58,15 @@ type Options struct {
 	// are sent away: see tenure.go. It must not block.
 	Serves func() bool
 
+	// Starting, if it is set, says whether the backend has yet to finish its start. Requests wait a moment for that.
+	Starting func() bool
+
 	// FieldRules returns what the terms in force say of unknown fields. It must not block.
 	FieldRules func() wire.FieldRules
 
-	// ProxyProtocolFrom has the balancers that begin each connection with its client's address: see proxied.go.
-	ProxyProtocolFrom []Network
+	// ProxyProtocolFrom has the balancers that begin each connection with its client's address, and ForwardedForFrom
+	// those that put it in each request: see proxied.go.
+	ProxyProtocolFrom, ForwardedForFrom []Network
 
 	// Sign, if it is set, signs each TLS connection for [openai.ConnectionHeader].
 	Sign func(wire.Statement)
@@ -121,6 +126,8 @@ type server struct {
 	halfway  atomic.Bool
 	stopping atomic.Bool
 
+	opened chan struct{} // see [server.awaitBackend]
+
 	rejected, abandoned func(why string) // each adds one to a metric
 }
 
@@ -142,7 +149,7 @@ func newServer(backend Backend, o Options) *server {
 		o.TLS.GetConfigForClient = refuseIfGone
 		o.TLS.DynamicRecordSizingDisabled = true // small records would cost a system call each
 	}
-	s := &server{Options: o, backend: backend, began: time.Now()}
+	s := &server{Options: o, backend: backend, began: time.Now(), opened: make(chan struct{})}
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.connPlaces = places{limit: o.MaxConns, shares: map[client]*share{}}
 	s.callPlaces = places{limit: o.MaxCalls, shares: map[client]*share{}}
@@ -154,6 +161,8 @@ func newServer(backend Backend, o Options) *server {
 	o.Metrics.Gauge("http_connections", "Open connections of clients.", monitor.Of(s.conns.Load))
 	o.Metrics.Gauge("http_waiting_steps", "Clients' work that is held back because the process is behind.", monitor.Of(s.turns.queued))
 	o.Metrics.Gauge("http_calls", "Requests being uploaded or answered.", monitor.Of(s.calls.Load))
+	o.Metrics.Gauge("http_client_addresses", "Addresses that those requests come from. A balancer that hides its clients is one.",
+		monitor.Of(s.callPlaces.addresses.Load))
 	o.Metrics.Gauge("http_large_body_bytes", "Bytes that large requests hold.", monitor.Of(s.bytes.Load))
 	o.Metrics.Gauge("http_open_body_bytes", "Bytes of open large requests. Near 4 GiB, more get 429.",
 		monitor.Of(s.openBytes.Load))
@@ -192,6 +201,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	defer running.Wait()
 	go s.stalls.run(serving, &s.turns)
 	go s.dismissStranded(serving)
+	go s.awaitBackend(ctx)
 	for {
 		accepted, err := l.Accept()
 		if errno, ok := errors.AsType[syscall.Errno](err); ok && errno.Temporary() { // such as a lack of files
@@ -218,6 +228,14 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	}
 }
 
+// awaitBackend closes s.opened, for which requests wait, once the backend has started or has had shortNotice to do so.
+// A balancer with no health checks sends clients as soon as the port is open, and passes their refusals on.
+func (s *server) awaitBackend(ctx context.Context) {
+	defer close(s.opened)
+	for s.Starting != nil && s.Starting() && time.Since(s.began) < shortNotice && sleep.For(ctx, 20*time.Millisecond) {
+	}
+}
+
 // awaitTick waits for the next tick, if there is a release schedule.
 func (s *server) awaitTick() {
 	if s.UntilTick != nil {
@@ -229,6 +247,7 @@ func (s *server) awaitTick() {
 // start parses a request's body, which it does not keep, and hands the call to the backend. The call invokes wake
 // whenever it has output, possibly before start returns. fit is the call's [reservation.fit].
 func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool, wake func()) (*Call, *openai.Error) {
+	<-s.opened
 	salt := openai.NewSalt(time.Now())
 	h.id = openai.IDOf(salt)
 	switch {

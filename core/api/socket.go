@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -30,8 +31,9 @@ type socket struct {
 	alpn   bool // the client named a protocol in its handshake
 	late   bool // it was accepted after the server began to send clients away
 
-	proxied bool // it is a named balancer's
-	nearby  bool // or else its peer's address is not a public one, so that it may be a balancer's
+	proxied  bool // it is from Options.ProxyProtocolFrom
+	forwards bool // it is from Options.ForwardedForFrom
+	nearby   bool // it is either, or its peer's address is not a public one, so that it may be a balancer's
 
 	// For tenure.go.
 	accepted time.Time
@@ -47,6 +49,7 @@ type socket struct {
 	// Owned by the goroutine that reads.
 	reading     readMode
 	handshaking bool
+	asksHealth  bool   // in the clear, where a handshake was due
 	signature   string // until the first request has taken it
 }
 
@@ -67,8 +70,8 @@ var errWouldBlock = os.ErrDeadlineExceeded
 func (s *server) newSocket(accepted net.Conn) *socket {
 	socket := &socket{server: s, late: s.leaving.Err() != nil, accepted: time.Now(), tenure: drawTenure()}
 	peer := peerOf(accepted)
-	socket.proxied = s.sendsProxyHeader(peer)
-	socket.nearby = socket.proxied || peer.IsPrivate() || !peer.IsGlobalUnicast()
+	socket.proxied, socket.forwards = within(s.ProxyProtocolFrom, peer), within(s.ForwardedForFrom, peer)
+	socket.nearby = socket.proxied || socket.forwards || peer.IsPrivate() || !peer.IsGlobalUnicast()
 	socket.Init(accepted, s.ClientTimeout)
 	socket.MayWait = func(since, moved time.Time) bool { return len(socket.openCalls()) > 0 && s.mayWait(since, moved) }
 	socket.place = place{client: client{addressOf(peer), 1}, socket: socket}
@@ -122,6 +125,7 @@ func (s *socket) Read(b []byte) (int, error) {
 		return 0, err
 	case s.handshaking:
 		step = connectingStep
+		s.asksHealth = s.asksHealth || bytes.HasPrefix(b[:n], []byte("GET /health "))
 	case n > smallStep:
 		step = costlyStep
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -196,4 +197,65 @@ func TestAClientThatDropsItsStreamsAtAGoAwayIsSentNoneWhileItIsServed(t *testing
 		ask(http.StatusTooManyRequests, func() {})
 		next[*http2.GoAwayFrame](node)
 	})
+}
+
+// A balancer with no health checks sends clients as soon as the port is open.
+func TestARequestWaitsAMomentForABackendThatIsStarting(t *testing.T) {
+	t.Run("soon", func(t *testing.T) { wantAfterStart(t, 2*time.Second, http.StatusOK) })
+	t.Run("late", func(t *testing.T) { wantAfterStart(t, time.Hour, http.StatusServiceUnavailable) })
+}
+
+func wantAfterStart(t *testing.T, starts time.Duration, want int) {
+	sim.Test(t, func(t *testing.T) {
+		network := sim.NetworkOf(t)
+		address, machine, began := network.FreeAddr(), network.Add("machine", "").NewProcess(), time.Now()
+		l, err := machine.Listen(address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		serves := func() bool { return time.Since(began) >= starts }
+		go api.Serve(t.Context(), l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
+			if !serves() {
+				return nil, openai.ErrUnavailable
+			}
+			go c.Release(&link.Piece{Finish: wire.Stop}, nil)
+			return func(wire.FinishReason) {}, nil
+		}), api.Options{Starting: func() bool { return !serves() }})
+		client := http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(machine), DisableKeepAlives: true}}
+		for range 2 {
+			response, err := client.Post("http://"+address+"/v1/chat/completions", "application/json", strings.NewReader(unstreamed))
+			if err != nil {
+				t.Fatal(err)
+			}
+			response.Body.Close()
+			if took := time.Since(began); response.StatusCode != want || took > min(starts, 5*time.Second)+time.Second/10 {
+				t.Errorf("with a backend that starts in %v, a request got %s after %v", starts, response.Status, took)
+			}
+		}
+	})
+}
+
+// These are the first settings of real releases.
+func TestNodesClientIsNotSentAwayWhileAnAnswerWaits(t *testing.T) {
+	for name, settings := range map[string][]http2.Setting{"undici 6": nil, "undici 7": {{ID: http2.SettingEnablePush}, window(256 << 10)}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var failing atomic.Bool
+			s := newStage(t, api.Options{Serves: func() bool { return !failing.Load() }, Overloaded: func(bool) bool { return failing.Load() }})
+			c := s.dialHTTP2(settings...)
+			c.post(1, unstreamed)
+			call := await(t, s.calls)
+			failing.Store(true)
+			time.Sleep(2 * time.Second) // Any other client is sent GOAWAY by now.
+			c.wantSilence()
+			c.post(3, unstreamed)
+			c.wantStatus(3, http.StatusTooManyRequests)
+			next[*http2.DataFrame](c)
+			c.wantSilence()
+			call.Release(&link.Piece{Finish: wire.Stop}, nil)
+			c.wantStatus(1, http.StatusOK)
+			next[*http2.DataFrame](c)
+			next[*http2.GoAwayFrame](c) // It is idle, and the server still cannot serve.
+		})
+	}
 }

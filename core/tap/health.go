@@ -83,6 +83,12 @@ func (t *tap) serves() bool {
 	return s.health.serving && slices.ContainsFunc(models.declared, served)
 }
 
+// starting is [api.Options.Starting]. It ends when a lack of gateways becomes the operator's: see [session.admit].
+func (t *tap) starting() bool {
+	s := t.session.Load()
+	return s == nil || time.Since(s.started) < deadAfter && !t.serves()
+}
+
 // answersHealth answers the questions by which the operator's "tapseal status" finds out whom to call.
 func (t *tap) answersHealth(question string) bool {
 	if asked, ok := strings.CutPrefix(question, wire.RefusalQuestion); ok {

@@ -65,6 +65,7 @@ type Options struct {
 	MaxRate float64
 
 	ProxyProtocolFrom []api.Network // the balancers that send the PROXY protocol
+	ForwardedForFrom  []api.Network // the balancers that add X-Forwarded-For
 }
 
 // maxRateBurst is how much of Options.MaxRate may be used at once, as after a pause of the tap.
@@ -183,7 +184,8 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 			Name: name, ProbeGap: func() time.Duration { return self.Policy().Probe.Duration / wire.Checkers },
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
 			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, Balanced: self.Balanced != nil && *self.Balanced,
-			Writers: &t.writers, Serves: t.serves, ProxyProtocolFrom: opts.ProxyProtocolFrom,
+			Writers: &t.writers, Serves: t.serves, Starting: t.starting,
+			ProxyProtocolFrom: opts.ProxyProtocolFrom, ForwardedForFrom: opts.ForwardedForFrom,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
 			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign, WhoseLink: t.whoseLink,
 			FieldRules: func() wire.FieldRules { return t.models().fields },

@@ -33,6 +33,7 @@ type Flags struct {
 	MaxRate           float64       `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
 	ProxyCert         string        `type:"path" placeholder:"FILE" help:"Tap: the certificates of the proxies that end TLS in front of it, in PEM. It may change at any time."`
 	ProxyProtocolFrom []api.Network `placeholder:"ADDRESS" help:"Tap: the addresses or ranges of balancers that send the PROXY protocol."`
+	ForwardedForFrom  []api.Network `placeholder:"ADDRESS" help:"Tap: the addresses or ranges of balancers that end TLS and add X-Forwarded-For."`
 	Capacity          int64         `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
 	Token             string        `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password (default: made in DATA/console-token)."`
 	ProxyToken        string        `env:"TAPSEAL_PROXY_TOKEN" help:"Office: the token of a proxy that signs people in, and says who they are."`
@@ -96,7 +97,8 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		}
 		return checker.RunReplayer(ctx, self, engines, worker)
 	case wire.Tap:
-		options := tap.Options{TLS: publicTLS, MaxRate: f.MaxRate, ProxyCertificates: f.ProxyCert, ProxyProtocolFrom: f.ProxyProtocolFrom}
+		options := tap.Options{TLS: publicTLS, MaxRate: f.MaxRate, ProxyCertificates: f.ProxyCert,
+			ProxyProtocolFrom: f.ProxyProtocolFrom, ForwardedForFrom: f.ForwardedForFrom}
 		if hooks.Tap != nil {
 			if err := hooks.Tap(&options); err != nil {
 				return err

@@ -46,16 +46,10 @@ func run(ctx context.Context) error {
 		f.Balanced = &balanced
 		return err
 	})
-	flag.Func("proxy-protocol-from", "The `addresses` or ranges of balancers that send the PROXY protocol, with commas between them.", func(list string) error {
-		for address := range strings.SplitSeq(list, ",") {
-			var n api.Network
-			if err := n.UnmarshalText([]byte(address)); err != nil {
-				return err
-			}
-			options.ProxyProtocolFrom = append(options.ProxyProtocolFrom, n)
-		}
-		return nil
-	})
+	flag.Func("proxy-protocol-from", "The `addresses` or ranges of balancers that send the PROXY protocol, with commas between them.",
+		addNetworks(&options.ProxyProtocolFrom))
+	flag.Func("forwarded-for-from", "The `addresses` or ranges of balancers that end TLS and add X-Forwarded-For, with commas between them.",
+		addNetworks(&options.ForwardedForFrom))
 	flag.StringVar(&certificate.TLSCert, "tls-cert", "", "For an https address, the `file` of its certificate chain, in PEM. It is read again when it changes.")
 	flag.StringVar(&certificate.TLSKey, "tls-key", "", "The `file` of that certificate's key.")
 	flag.StringVar(&options.ProxyCertificates, "proxy-cert", "", "If proxies end TLS in front of the tap, the `file` of their certificates, in PEM. It may change at any time.")
@@ -106,4 +100,18 @@ func identify(s config.Secrets, a *wire.Accord) (wire.Node, error) {
 		err = fmt.Errorf("this binary runs only taps, and the key is that of %s: use tapseald", n.Name)
 	}
 	return n, err
+}
+
+// addNetworks returns the parser of a flag that lists networks.
+func addNetworks(networks *[]api.Network) func(string) error {
+	return func(list string) error {
+		for address := range strings.SplitSeq(list, ",") {
+			var n api.Network
+			if err := n.UnmarshalText([]byte(address)); err != nil {
+				return err
+			}
+			*networks = append(*networks, n)
+		}
+		return nil
+	}
 }
