@@ -2,17 +2,20 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -20,7 +23,7 @@ import (
 // docs/spec/findings.md). Before them it lists the epochs with failed verdicts or too much unexplained compute,
 // which are counted from the checkers' votes.
 type findingsCmd struct {
-	ClientFlags
+	periodFlags
 	Evidence string `type:"path" placeholder:"DIR" help:"Also write each finding, with its signed evidence, to a file there, for \"tapseal verify\". For mismatches and missed reveals, use \"tapseal export\"."`
 	OutputFlags
 }
@@ -39,13 +42,36 @@ type findingRow struct {
 	SettledBy string `json:"settled_by,omitempty"`
 }
 
+// MarshalJSON adds the row's ID, by which "tapseal case open" and the console know the finding.
+func (r findingRow) MarshalJSON() ([]byte, error) {
+	type fields findingRow
+	return json.Marshal(struct {
+		ID string `json:"id"`
+		fields
+	}{evidence.CaseItem{Cause: r.Cause, Subject: r.Subject, Number: r.Number}.Finding(), fields(r)})
+}
+
+// readPeriod also returns the period, or nil if none was asked for. A period's reading has epochs and findings outside it too.
+func (c findingsCmd) readPeriod(ctx context.Context) (*wire.Accord, *recount.Reading, *standing.Period, error) {
+	if c.Last == 0 && c.From == "" && c.To == "" {
+		a, reading, err := c.read(ctx)
+		return a, reading, nil, err
+	}
+	j, err := c.judge(ctx)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	return j.accord, j.reading, &j.standing.Range, nil
+}
+
 func (c findingsCmd) Run(ctx context.Context) error {
-	a, reading, err := c.read(ctx)
+	a, reading, period, err := c.readPeriod(ctx)
 	if err != nil {
 		return err
 	}
+	recorded := slices.DeleteFunc(slices.Clone(reading.Findings), func(f *evidence.Finding) bool { return period != nil && !period.Has(f) })
 	if c.Evidence != "" {
-		if err := writeFindings(a, c.Evidence, reading.Findings); err != nil {
+		if err := writeFindings(a, c.Evidence, recorded); err != nil {
 			return err
 		}
 	}
@@ -54,7 +80,8 @@ func (c findingsCmd) Run(ctx context.Context) error {
 		rows = append(rows, findingRow{standing.UnexplainedCompute, "operator", over.Detail(), standing.UnexplainedCompute,
 			over.LastEpoch, over.Through, over.LastEpoch, 0, 0, ""})
 	}
-	rows = append(rows, recordedRows(reading.Findings, c.JSON)...)
+	rows = slices.DeleteFunc(rows, func(r findingRow) bool { return period != nil && !period.Includes(r.Epoch) })
+	rows = append(rows, recordedRows(recorded, c.JSON)...)
 	err = PrintRows(c.OutputFlags, rows, "TIME\tKIND\tSUBJECT\tDETAIL", func(r findingRow) string {
 		if r.Challenges > 0 {
 			r.Detail += fmt.Sprintf(" (%d of them)", r.Challenges)

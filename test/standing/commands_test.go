@@ -110,6 +110,7 @@ func TestTheCommandsShowCheating(t *testing.T) {
 			if findings := harness.Lines[row](t, c.Must("findings", "--json")); !slices.Contains(findings, want) {
 				t.Errorf("the findings lack %+v: %+v", want, findings)
 			}
+			wantFindingsByPeriodAndID(t, c, fmt.Sprintf("%s/operator/%d", outcome, worst.Epoch))
 			if s := c.Standing(); s.Standing != "not-compliant" || s.Claims.Answers.State != "violated" {
 				t.Errorf("the standing is %+v", s)
 			}
@@ -118,4 +119,17 @@ func TestTheCommandsShowCheating(t *testing.T) {
 			}
 		})
 	}
+}
+
+// wantFindingsByPeriodAndID checks that a finding is listed only for periods that have it, under an ID that opens its case.
+func wantFindingsByPeriodAndID(t *testing.T, c *harness.Cluster, id string) {
+	type row struct{ ID string }
+	later := time.Now().Add(2 * time.Second).UTC().Format("2006-01-02T15:04:05")
+	c.WaitClosed(len(c.Epochs()) + 5)
+	for period, want := range map[string]bool{"--last=1h": true, "--to=" + later: true, "--from=" + later: false} {
+		if rows := harness.Lines[row](t, c.Must("findings", "--json", period)); slices.Contains(rows, row{id}) != want {
+			t.Errorf("with %s, the findings are %v", period, rows)
+		}
+	}
+	c.Must("case", "open", "--finding", id, "--author=Ada", "--text=Why?")
 }

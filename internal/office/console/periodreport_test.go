@@ -167,6 +167,20 @@ func TestAReportsFileRefersToNothingOutsideItself(t *testing.T) {
 	}
 }
 
+// While new weights are rolled out, one name has two profiles.
+func TestAReportTellsAModelsProfilesApart(t *testing.T) {
+	c := newWorld(10).freshConsole(t)
+	page, models := c.reportFile(t, ""), c.self.Accord().At(10).Latest().Models
+	if len(models) == 0 {
+		t.Fatal("no model is declared")
+	}
+	for _, m := range models {
+		if !strings.Contains(page, m.Digest().String()) || !strings.Contains(page, m.Weights.String()) {
+			t.Errorf("the report lacks the digest or the weights of %s", m.Name)
+		}
+	}
+}
+
 // A dossier has only the epochs that its period needs, so its count would differ from the console's.
 func TestAReportOfPartOfTheRecordDoesNotCountTheViolationsOutsideIt(t *testing.T) {
 	w := newWorld(100)
