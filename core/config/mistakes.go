@@ -30,6 +30,8 @@ func explain(path, text string, v any, err error) error {
 		number, _ = at.Position()
 		if key := strings.Join(at.Key(), "."); key == "model.digest" { // only version 1 had that, and it need not say so
 			return versionError(path, "1")
+		} else if strings.Contains(at.Error(), "TOML array") && strings.HasPrefix(key, "policy.fields.") {
+			return fmt.Errorf(`%s:%d: %s: write the list as one text, as in "chat.a, chat.b"`, path, number, key)
 		} else if isSetting(key) {
 			return fmt.Errorf("%s:%d: %s: %w", path, number, key, cmp.Or[error](UnknownKey(err, v), at))
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -38,6 +39,10 @@ func LoadSecrets(path string) (s Secrets, err error) {
 		return s, fmt.Errorf("%s is a public key: give the secret one, which ends in .key", path)
 	}
 	err = Read(path, &s)
+	if errors.Is(err, syscall.EISDIR) {
+		return s, fmt.Errorf("%s is a folder, and not a key file. Kubernetes and Docker mount a folder in place of a file that is missing: "+
+			"under Helm, add the node's NAME.key, or a replayer's replayer.key, to the Secret of keys, and then delete the pod", path)
+	}
 	return s, err
 }
 

@@ -22,7 +22,8 @@ genesis: false
 # Make a PodMonitor for the Prometheus Operator, with the labels that the alerts and the dashboard expect.
 podMonitor: false
 
-# Further fields for one node's Service, by the Service's name. For example:
+# Each node has a Service of its name, with all its ports. A tap and an office also have NAME-public, with only the
+# port for clients. These are further fields for one Service, by its name. For example:
 #   replica-2: {annotations: {...}, spec: {type: LoadBalancer}}
 services: {}
 
@@ -32,7 +33,12 @@ zoneLabel: topology.kubernetes.io/zone
 # Spreading cannot say which vault goes where. So if the accord names racks, make a StorageClass for each zone, with
 # allowedTopologies, and list that rack's vaults here before they first run. For example:
 #   {ssd-a: [vault-0, vault-1, vault-2], ssd-b: [...], ssd-c: [...]}
+# A drain may then take three vaults at once, and otherwise only one.
 vaultClasses: {}
+
+# To drain a rack of more than three vaults, name its class here. All its vaults may then go, and no other may.
+# Set it back to "" afterwards.
+drainRack: ""
 
 # Every role takes these settings, and may override any of them.
 defaults:

@@ -156,9 +156,8 @@ func TestTheChartAllowsOnlySafeDisruptions(t *testing.T) {
 		}
 	}
 	for name, o := range objects {
-		forClients := strings.HasPrefix(name, "Service/tap-") && strings.HasSuffix(name, "-public")
-		if o.Kind == "Service" && o.Spec.PublishNotReady == forClients {
-			t.Errorf("%s has publishNotReadyAddresses: %v", name, o.Spec.PublishNotReady)
+		if o.Kind == "Service" && !o.Spec.PublishNotReady {
+			t.Errorf("%s is dark while its node is not ready", name)
 		}
 		if o.Kind == "Job" {
 			t.Errorf("%s is run unasked", name)
@@ -176,6 +175,42 @@ func TestTheChartAllowsOnlySafeDisruptions(t *testing.T) {
 	} {
 		if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), want) {
 			t.Errorf("%s should fail with %q: %v\n%s", cmd, want, err, out)
+		}
+	}
+}
+
+// test/kubernetes drains racks on a real cluster.
+func TestTheChartLetsSeveralVaultsGoOnlyIfTheyAreInRacks(t *testing.T) {
+	t.Parallel()
+	const (
+		vaults  = "roles.vault.count=10,roles.gateway.count=3"
+		classes = ",vaultClasses.a={vault-0,vault-1,vault-2},vaultClasses.b={vault-3,vault-4,vault-5},vaultClasses.c={vault-6,vault-7,vault-8,vault-9}"
+	)
+	accord := func(text string) string {
+		return write(filepath.Join(t.TempDir(), "accord.toml"), "version = 3\n"+text)
+	}
+	racked, plain := accord("[[node]]\nrack = 'a'\n"), accord("[[node]]\nrack = ''\n")
+	for name, c := range map[string]struct {
+		accord, values string
+		budget         int
+		free           string
+	}{
+		"racks":               {racked, classes, wire.RackShards, "[]"},
+		"amended":             {accord("[[amendment]]\n"), classes, wire.RackShards, "[]"},
+		"no racks":            {plain, "", 1, "[]"},
+		"classes but no rack": {plain, classes, 1, "[]"},
+		"a rack by name":      {racked, classes + ",drainRack=c", 0, "[map[key:statefulset.kubernetes.io/pod-name operator:NotIn values:[vault-6 vault-7 vault-8 vault-9]]]"},
+	} {
+		objects := render(t, c.accord, vaults+c.values)
+		got := objects["PodDisruptionBudget/vault"].Spec
+		free, _ := got.Selector["matchExpressions"].([]any)
+		if got.MaxUnavailable != c.budget || fmt.Sprint(free) != c.free || objects["PodDisruptionBudget/gateway"].Spec.MaxUnavailable != 1 {
+			t.Errorf("with %s, a drain may take %d vaults, and also %v", name, got.MaxUnavailable, free)
+		}
+	}
+	for accordFile, rack := range map[string]string{racked: "d", plain: "c"} {
+		if out, err := helm(t, "template", accordFile, vaults+classes+",drainRack="+rack).CombinedOutput(); err == nil || !strings.Contains(string(out), "drainRack must") {
+			t.Errorf("draining the rack %s, which the accord lacks, gave %v", rack, err)
 		}
 	}
 }
@@ -273,12 +308,17 @@ func (in *installation) install(values string) {
 	in.pods = append(in.pods, pods...)
 }
 
-// wantServices checks that each of a node's addresses has a Service, which leads to the node at that port.
+// wantServices checks that the Service of a node's name leads to both its addresses, and NAME-public only to its public one.
 func wantServices(t *testing.T, objects map[string]object, n wire.Node) {
-	for name, address := range map[string]string{n.Name: "//" + n.Addr, n.Name + "-public": n.Public} {
-		port, service := must(url.Parse(address)).Port(), objects["Service/"+name].Spec
-		if port != "" && (len(service.Ports) != 1 || fmt.Sprint(service.Ports[0].Port) != port || service.Selector["statefulset.kubernetes.io/pod-name"] != n.Name) {
-			t.Errorf("the Service %s should lead to port %s of %s: %+v", name, port, n.Name, service)
+	addr, public := must(url.Parse("//"+n.Addr)).Port(), must(url.Parse(n.Public)).Port()
+	for name, want := range map[string][]string{n.Name: strings.Fields(addr + " " + public), n.Name + "-public": strings.Fields(public)} {
+		service := objects["Service/"+name].Spec
+		var ports []string
+		for _, p := range service.Ports {
+			ports = append(ports, fmt.Sprint(p.Port))
+		}
+		if !slices.Equal(ports, want) || len(want) > 0 && service.Selector["statefulset.kubernetes.io/pod-name"] != n.Name {
+			t.Errorf("the Service %s should lead to the ports %s of %s: %+v", name, want, n.Name, service)
 		}
 	}
 }

@@ -90,6 +90,10 @@ func TestWrongFilesFlagsAndFoldersAreNamedAsSuch(t *testing.T) {
 	wantFailure(t, 2, "has no receipts", "receipt", "verify", "--accord", dir.Accord(), empty)
 	wantFailure(t, 2, "give the whole receipt", "receipt", "complain", "--console=http://127.0.0.1:1", "ts2.AAAA")
 	wantFailure(t, 2, "is this the right file?", "verify", "--accord", write(filepath.Join(scratch, "notes"), "Dear all"), empty)
+	for _, program := range []string{"tapseald", "tapseal-tap"} {
+		wantRefused(t, program, "to the Secret of keys", "--accord", dir.Accord(), "--key", scratch, "--data", t.TempDir())
+	}
+	wantFailure(t, 2, "to the Secret of keys", "genesis", "--accord", dir.Accord(), "--key", scratch, "--data", t.TempDir())
 	wantFailure(t, 2, "is a public key", "accord", "check", dir.Accord(), "--key", write(filepath.Join(scratch, "tap-0.pub"), ""))
 	wantFailure(t, 1, "is a key, and not an accord", "accord", "check", dir.Key("tap-0"))
 	wantFailure(t, 2, "only signs amendments", "status", "--dir", c.Dir, "--as=operator")

@@ -62,7 +62,7 @@ spec:
             - --drain={{ . }}s
             {{- end }}
             {{- if eq $name "tap" }}
-            - --linger=10s # longer than the readiness probe takes to fail
+            - --linger=10s # so that a balancer notices, whether it goes by /health or by the readiness probe
             {{- end }}
             {{- if has $name (list "vault" "gateway" "office") }}
             - --idle-if-retired
@@ -122,16 +122,5 @@ spec:
   clusterIP: None
   publishNotReadyAddresses: true
   selector: {{- include "tapseal.labels" $name | nindent 4 }}
----
-# A drain may take one node of the role, and only while all the others are ready.
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata:
-  name: {{ $name }}
-  labels: {{- include "tapseal.labels" $name | nindent 4 }}
-spec:
-  maxUnavailable: {{ ternary 0 1 $role.manualRestart }}
-  selector:
-    matchLabels: {{- include "tapseal.labels" $name | nindent 6 }}
 {{- end }}
 {{- end }}

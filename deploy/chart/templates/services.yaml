@@ -1,9 +1,14 @@
-{{- /* Nodes are not interchangeable, so each has its own Service: NAME for its "addr", and NAME-public for its "public" address. */}}
+{{- /*
+Nodes are not interchangeable, so each has a Service of its own name. It has all the node's ports, since a line in the list
+of hosts gives a node one address. NAME-public has only the port for clients, for a party that exposes that one alone.
+*/}}
 {{- range $name, $role := include "tapseal.roles" . | fromYaml }}
 {{- range $number := untilStep (int $role.first) (int (add $role.first $role.count)) 1 }}
 {{- $node := printf "%s-%d" $name $number }}
-{{- range $service, $port := dict $node $role.port (print $node "-public") $role.publicPort }}
-{{- if int $port }}
+{{- $public := ternary (list (dict "name" "public" "port" (int $role.publicPort))) list (lt 0 (int $role.publicPort)) }}
+{{- $addr := ternary (list (dict "name" "addr" "port" (int $role.port))) list (lt 0 (int $role.port)) }}
+{{- range $service, $ports := dict $node (concat $addr $public) (print $node "-public") $public }}
+{{- if $ports }}
 {{- $own := get $.Values.services $service | default dict }}
 ---
 apiVersion: v1
@@ -15,11 +20,10 @@ metadata:
 spec:
   selector:
     statefulset.kubernetes.io/pod-name: {{ $node }}
-  ports:
-    - port: {{ $port }}
-  # Vaults, replicas and checkers must be reached in order to become ready, and the console matters most when all is not
-  # well. So only a tap's clients go by readiness.
-  publishNotReadyAddresses: {{ not (and (eq $name "tap") (ne $service $node)) }}
+  ports: {{ toJson $ports }}
+  # A Service has one pod, so to leave that out would only make its address dark. Vaults, replicas and checkers must be
+  # reached in order to become ready. A tap that drains still serves, and one that cannot must say so itself, to probes too.
+  publishNotReadyAddresses: true
   {{- with $own.spec }}
   {{- toYaml . | nindent 2 }}
   {{- end }}
