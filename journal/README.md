@@ -210,6 +210,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [waiting](waiting.md) | What becomes of open answers without a majority? | They wait for up to 30 s, with nothing released |
 | [probes](probes.md) | Did a broken answer come from the tap? | The tap signs each TLS connection, or else each release |
 | [health](health.md) | How does a balancer learn that a tap cannot serve, and how do its clients leave? | `/health` follows every refusal, damped and counted where the operator causes it. Each connection has a tenure |
+| [balancers](balancers.md) | What do nginx and Traefik need of a tap? | It holds requests while it starts, answers `/health` in the clear, and can take addresses from `X-Forwarded-For` |
+| [kubernetes](kubernetes.md) | How can a disruption budget let one rack go, and no second one? | It allows any three vaults, and a larger rack is named |
 | [drains](drains.md) | How can a tap restart and fail no request? | It closes its port if it has a balancer, signs that it is draining, and waits for its answers |
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was. **Its timeline was replaced by [timesheets](timesheets.md)** |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |

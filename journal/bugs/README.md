@@ -663,6 +663,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### The tap's server: overload and drains
 
 - [The operator's status called the ledger well while it had stopped every link](status-hid-a-stopped-ledger.md)
+- [Behind nginx, a restarted tap refused its first requests](starting-tap-refuses-behind-nginx.md)
+- [A draining tap reset the connections that came as its port closed](closing-port-resets-connections.md)
+- [The end of a tenure cut the streams of Node's HTTP/2 client](tenure-cuts-nodes-streams.md)
+- [Under Helm, a tap that was not ready had a dark link](chart-darkens-a-link.md)
+- [Under Helm, a rack could not be drained](rack-cannot-be-drained.md)
 - [A tap that could not serve drew most of a site's requests](sick-tap-draws-the-traffic.md)
 - [After a rolling restart, clients stayed on one tap](clients-stay-on-one-tap.md)
 - [One user's header made a drain fail a proxy's requests](proxy-taken-for-python.md)

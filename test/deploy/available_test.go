@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/balancer"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -162,7 +163,7 @@ func TestWithOneFaultAtATimeASiteBehindABalancerGoesOnServing(t *testing.T) {
 // The same of the real HAProxy, for the faults in which it has a part.
 func TestTheGuidesHAProxyLeavesAFrozenOrDeadTapAndCutsNoStreamThatOnlyWaits(t *testing.T) {
 	c := harness.Start(t, "--taps=2", "--vaults=3", "--pace=20", "--epoch=10s", "--samples=4", "--https")
-	url := startHAProxy(t, c)
+	url := balancer.Start(t, c, balancer.HAProxy, balancer.Options{})
 	var whole []harness.Answer
 	// during sends requests through a fault. Those from before it was noticed may fail, but none may hang.
 	during := func(fault, tap string, strike, mend func(...string)) {

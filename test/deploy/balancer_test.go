@@ -3,11 +3,8 @@ package deploy
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
-	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -16,38 +13,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/balancer"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
-
-// startHAProxy runs the guide's balancer in front of two links, with pairs of passages replaced, and returns its URL.
-func startHAProxy(t *testing.T, c *harness.Cluster, changes ...string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	socket, _ := listener.(*net.TCPListener).File()
-	defer socket.Close()
-	guide, _ := os.ReadFile("../../docs/operate/running.md")
-	_, text, _ := strings.Cut(string(guide), "```haproxy\n")
-	text, _, _ = strings.Cut(text, "```")
-	scheme, _, _ := strings.Cut(c.Links[0], "://")
-	for i, link := range c.Links {
-		changes = append(changes, fmt.Sprint("tap-", i, ".example.com:443"), strings.TrimPrefix(link, scheme+"://"))
-	}
-	text = strings.NewReplacer(append(changes, "bind :443", "bind fd@3", "/etc/tapseal", c.Dir)...).Replace(text)
-	file := filepath.Join(t.TempDir(), "haproxy.cfg")
-	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	haproxy := exec.CommandContext(t.Context(), harness.Tool(t, "haproxy"), "-db", "-n", "1000", "-f", file)
-	haproxy.ExtraFiles, haproxy.Stderr = []*os.File{socket}, t.Output()
-	if err := haproxy.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { haproxy.Wait() })
-	return scheme + "://" + listener.Addr().String()
-}
 
 // ownConnections gives each client a connection of its own to keep, and every other one HTTP/2. None repeats a request.
 // Half of them ask for answers of so many tokens. They ask for host, unless that is empty.
@@ -101,7 +69,7 @@ func TestEveryNodeRestartsBehindHAProxyAndNoRequestFails(t *testing.T) {
 				if name == "a link's name" { // whose tap then keeps its port open
 					host = strings.TrimPrefix(c.Links[0], "http://")
 				}
-				tr := startTraffic(t, ownConnections(c, startHAProxy(t, c, changes...), host, 1200))
+				tr := startTraffic(t, ownConnections(c, balancer.Start(t, c, balancer.HAProxy, balancer.Options{Changes: changes}), host, 1200))
 				for _, n := range c.Nodes() {
 					tr.flow(t)
 					began := time.Now()

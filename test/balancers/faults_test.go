@@ -1,0 +1,41 @@
+package balancers
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/balancer"
+)
+
+// nginx's stream has no health checks and cannot see a refusal, so the guide makes no such claim for it.
+func TestClientsLeaveATapThatIsCutOffFromTheReplicas(t *testing.T) {
+	eachAtOnce(t, []setUp{haproxy, nginxHTTPS, traefikStream, traefikHTTPS}, func(t *testing.T, c *harness.Cluster, url string) {
+		const noticed = 6 * time.Second
+		group := harness.NextGroups(1)
+		c.Stop("tap-1")
+		c.StartByHand("tap-1", slices.Concat(harness.InGroup(group), c.Node("tap-1").Argv))
+		c.WaitReady("tap-1")
+		time.Sleep(5 * time.Second) // HAProxy wants two good checks.
+		stop := balancer.StartClients(t, c, url, clients, 5*time.Second)
+		if calls, _ := averages(c); calls[1] < clients/4 {
+			t.Fatalf("the taps have %.0f requests", calls)
+		}
+		var replicas []string
+		for _, n := range c.As("office-0").Accord().Latest().Nodes {
+			if _, port, _ := strings.Cut(n.Addr, ":"); n.Role == wire.Replica {
+				replicas = append(replicas, fmt.Sprintf("meta skgid %d tcp dport %s", group, port))
+			}
+		}
+		struck, heal := time.Now(), c.Drop(replicas...)
+		time.Sleep(4 * noticed)
+		heal()
+		answers := balancer.WantWhole(t, stop(), struck.Add(noticed))
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
+}
