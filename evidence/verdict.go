@@ -89,19 +89,20 @@ type Vote struct {
 	// Provisional says that the vote makes a verdict only with a certificate of [Endings]. Checkers have set it since
 	// format 4. Since they sign it, no replica can pass a new epoch off as an old one, which has no such certificates.
 	Provisional bool
+	form        voteForm
 	wire.Signed
 }
 
 func (*Vote) Kind() string                  { return "vote" }
 func (v *Vote) KeyEpoch() uint64            { return v.Epoch }
-func (v *Vote) Verify(a *wire.Accord) error { return a.CheckSigned(v) }
+func (v *Vote) Verify(a *wire.Accord) error { return cmp.Or(v.checkForm(a), a.CheckSigned(v)) }
 
 func (v *Vote) Key() string {
 	return fmt.Sprintf("%svote/%08d/%s", wire.EpochPrefix(v.Epoch), v.Index, v.Signer)
 }
 
 func (v *Vote) Body(c *canon.Coder) {
-	c.U64(&v.Epoch)
+	v.codeEpoch(c)
 	c.U32(&v.Index)
 	v.Blob.Code(c)
 	reason := uint8(v.Reason)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -41,8 +42,8 @@ func (s *Self) SetAccord(a *wire.Accord) {
 	}
 	was, is := s.Accord().Own(), a.Own()
 	err := is.CheckSpokenBy(build.This, before.Role) // If not, it would misread what the others are about to say.
-	if err == nil && s.BeforeRaise != nil && (is.Level > was.Level || is.TapLevel > was.TapLevel) {
-		err = s.BeforeRaise(is)
+	if s.BeforeRaise != nil && (is.Level > was.Level || is.TapLevel > was.TapLevel) {
+		err = cmp.Or(err, s.BeforeRaise(is))
 	}
 	if err != nil {
 		s.supersede(err)

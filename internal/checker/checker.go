@@ -323,6 +323,7 @@ func (c *checker) vote(ctx context.Context, ch challenge) {
 func (c *checker) cast(ctx context.Context, reveal wire.Reveal, d decision) {
 	vote := evidence.Vote{Epoch: reveal.Epoch, Index: reveal.Index, Blob: reveal.Blob, Reason: d.reason, Model: d.model}
 	vote.Provisional = true
+	vote.SetForm(c.self.Accord())
 	if d.trace != nil {
 		vote.Tags = d.trace.Tags(c.self.Accord(), vote.Epoch, vote.Index, c.self.Name)
 	}

@@ -119,6 +119,7 @@ func (c *checker) concessions(b *evidence.Bundle) (votes []wire.Fact) {
 				"votes", []string{ch.Votes[0].Reason.String(), ch.Votes[1].Reason.String(), ch.Votes[2].Reason.String()})
 			vote := &evidence.Vote{Epoch: r.Epoch, Index: r.Index, Blob: r.Blob, Reason: evidence.NotReplayable}
 			vote.Provisional = true
+			vote.SetForm(c.self.Accord())
 			c.self.Sign(vote)
 			votes = append(votes, vote)
 		}

@@ -63,6 +63,7 @@ func (c accordFetchCmd) Run(ctx context.Context) error {
 	if c.hasSites() {
 		return c.runForSites(ctx)
 	}
+	c.anyLevel = true
 	self, err := c.anySelf()
 	if err != nil {
 		return err

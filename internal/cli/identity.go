@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
+	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
@@ -24,6 +26,21 @@ import (
 type ClientFlags struct {
 	Dir string `required:"" type:"path" placeholder:"D" help:"The folder that holds accord.toml and keys/."`
 	As  string `placeholder:"NAME" help:"Use this node's key (default: the office's, or else any usable key in keys/)."`
+
+	anyLevel bool // the command can misread nothing under a later level than its build's; see keepToLevel
+}
+
+// keepToLevel stops a command whose build does not speak the accord's level, now or as soon as it hears of that. It
+// would take sound evidence for missing or false.
+func (f ClientFlags) keepToLevel(self *node.Self) error {
+	if f.anyLevel {
+		return nil
+	}
+	self.BeforeRaise = func(terms *wire.Version) error {
+		daemon.Exit("tapseal", terms.CheckSpokenBy(build.This, wire.Office))
+		return nil
+	}
+	return self.Accord().Own().CheckSpokenBy(build.This, wire.Office)
 }
 
 // Reader returns a reader that counts verdicts from the checkers' signed votes, and so does not rely on a
@@ -118,7 +135,12 @@ func (f ClientFlags) selvesUnder(a *wire.Accord) (outside, inside *node.Self, er
 	for _, name := range names {
 		var self *node.Self
 		self, err = process.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler))
+		if err == nil {
+			err = f.keepToLevel(self)
+		}
 		switch {
+		case errors.Is(err, wire.ErrLevel):
+			return nil, nil, err
 		case err != nil:
 		case self.Node().Role == wire.Replayer:
 			err = fmt.Errorf("%s is a replayer's key, which only its checker answers", dir.Key(name))

@@ -261,7 +261,7 @@ func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookU
 	if site.Dir(c.Dir).HasSites() {
 		connect = ClientFlags.connectSites
 	}
-	v, clients, err := connect(ClientFlags{Dir: c.Dir, As: c.As}, ctx)
+	v, clients, err := connect(ClientFlags{Dir: c.Dir, As: c.As, anyLevel: true}, ctx)
 	knewAll := func(ctx context.Context, _ *receipt.Verifier, known *wire.Accord) bool {
 		client := clients[known.ID()]
 		return client != nil && client.CatchUp(ctx) == nil && known.Includes(client.Self.Accord().Version())

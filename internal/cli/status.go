@@ -26,6 +26,7 @@ type statusRow struct {
 }
 
 func (c statusCmd) Run(ctx context.Context) error {
+	c.anyLevel = true
 	outside, inside, err := c.selves()
 	if err != nil {
 		return err

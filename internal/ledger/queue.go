@@ -89,7 +89,7 @@ func (q *Queue) nextPage(ctx context.Context) ([]wire.Reveal, error) {
 	ctx = quorum.LongPoll(ctx)
 	a, err := call(ctx, q.client, func(ctx context.Context, r replicapb.ReplicaClient) (answer, error) {
 		name := r.(quorum.Server).Name
-		reply, err := r.Unvoted(ctx, &replicapb.Cursor{After: cursors[name]})
+		reply, err := q.client.askUnvoted(ctx, r, &replicapb.Cursor{After: cursors[name]})
 		if err != nil {
 			return answer{}, err
 		}

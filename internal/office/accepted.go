@@ -18,7 +18,7 @@ const acceptedFile = "accepted"
 // the chain of roots from the first epoch. An intact file of another accord is an error, and is left alone: it may be
 // all that remembers that accord's last root.
 func LastAccepted(self *node.Self) (*wire.Published, error) {
-	body, err := self.Load(acceptedFile)
+	body, err := readAccepted(self)
 	switch {
 	case disk.Classify(err) == disk.Absent || errors.Is(err, node.ErrDamaged):
 		return nil, nil
@@ -34,5 +34,5 @@ func LastAccepted(self *node.Self) (*wire.Published, error) {
 
 // saveAccepted durably replaces the last accepted seal.
 func saveAccepted(self *node.Self, seal *wire.Published) error {
-	return self.Save(acceptedFile, wire.Marshal(seal))
+	return writeAccepted(self, wire.Marshal(seal))
 }

@@ -3,6 +3,7 @@ package harness
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -29,12 +30,17 @@ type Result struct {
 
 // Run runs the tapseal command to its end. It may be called from any goroutine.
 func Run(t testing.TB, args ...string) Result {
-	return run(t.Context(), t, args)
+	return RunProgram(t, Binary(t), args...)
 }
 
-func run(ctx context.Context, t testing.TB, args []string) Result {
+// RunProgram is like Run, for another build of the command.
+func RunProgram(t testing.TB, program string, args ...string) Result {
+	return run(t.Context(), t, program, args)
+}
+
+func run(ctx context.Context, t testing.TB, program string, args []string) Result {
 	var stdout, stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, Binary(t), args...)
+	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, Timeout
 	runtime.LockOSThread() // the command dies with this thread, even if the test is killed
@@ -51,19 +57,23 @@ func run(ctx context.Context, t testing.TB, args []string) Result {
 
 // Run runs a tapseal command with the cluster's --dir, whatever its exit status.
 func (c *Cluster) Run(args ...string) Result {
-	return Run(c.t, append(slices.Clip(args), "--dir", c.Dir)...)
+	return RunProgram(c.t, cmp.Or(c.Program, Binary(c.t)), append(slices.Clip(args), "--dir", c.Dir)...)
 }
 
 // Must is Run for a command that must succeed. It returns the output.
 func (c *Cluster) Must(args ...string) string {
 	c.t.Helper()
-	return Must(c.t, append(slices.Clip(args), "--dir", c.Dir)...)
+	return succeeded(c.t, args, c.Run(args...))
 }
 
 // Must runs a tapseal command that must succeed, and returns its output.
 func Must(t testing.TB, args ...string) string {
 	t.Helper()
-	result := Run(t, args...)
+	return succeeded(t, args, Run(t, args...))
+}
+
+func succeeded(t testing.TB, args []string, result Result) string {
+	t.Helper()
 	if result.Exit != 0 {
 		t.Fatalf("tapseal %s: exit status %d\n%s%s", strings.Join(args, " "), result.Exit, result.Stdout, result.Stderr)
 	}

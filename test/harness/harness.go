@@ -32,6 +32,7 @@ type Cluster struct {
 	Dir     string
 	Links   []string // Links[N] is the URL of tap-N
 	Console string
+	Program string // runs its commands, if that is not Binary
 
 	t       testing.TB
 	up      *cluster.Process

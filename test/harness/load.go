@@ -21,7 +21,7 @@ func (c *Cluster) StartLoad(flags ...string) (stop func() *load.Result) {
 	var result Result
 	var running sync.WaitGroup
 	running.Go(func() {
-		result = run(ctx, c.t, append([]string{"load", "--json", "--quiet", "--duration=30m", "--dir", c.Dir}, flags...))
+		result = run(ctx, c.t, Binary(c.t), append([]string{"load", "--json", "--quiet", "--duration=30m", "--dir", c.Dir}, flags...))
 	})
 	c.t.Cleanup(running.Wait)
 	return func() *load.Result {

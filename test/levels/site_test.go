@@ -1,0 +1,207 @@
+package levels
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/build"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/receipt"
+	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/checkout"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// An upgrading is a cluster of real processes, each of which runs this release or the next.
+type upgrading struct {
+	*harness.Cluster
+	t          *testing.T
+	this, next string            // the two programs
+	runs       map[string]string // the program of each node that has been restarted
+	failpoints string
+}
+
+func start(t *testing.T, flags ...string) *upgrading {
+	c := &upgrading{t: t, this: harness.Binary(t), next: filepath.Join(t.TempDir(), "tapseal"), runs: map[string]string{}, failpoints: t.TempDir()}
+	out, err := exec.Command("go", "build", "-C", checkout.Path("."), "-tags=nextlevel,faults", "-o", c.next, "./cmd/tapseal").CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	c.Cluster = harness.Start(t, append(flags, "--taps=2", "--node-flag=tap=--linger=1s")...)
+	return c
+}
+
+// launch starts a node that has stopped, on its own folder.
+func (c *upgrading) launch(name, program string) {
+	c.runs[name] = program
+	c.StartByHand(name, slices.Concat([]string{"env", "TAPSEAL_FAILPOINTS=" + c.failpoints, program}, c.Node(name).Argv[1:]))
+}
+
+// install gives some nodes another program, one at a time. It goes only by /readyz, as an orchestrator does.
+func (c *upgrading) install(program string, names ...string) {
+	for _, name := range names {
+		c.Drain(name)
+		c.launch(name, program)
+		c.WaitReady(name)
+		if strings.HasPrefix(name, "tap") {
+			time.Sleep(2 * balancerPeriod) // The balancer must have seen it, before the other goes.
+		}
+	}
+}
+
+// crash kills a node, and starts it again with the program that it had.
+func (c *upgrading) crash(name string) {
+	c.Kill(name)
+	program, restarted := c.runs[name]
+	if !restarted {
+		program = c.this
+	}
+	c.launch(name, program)
+	c.WaitReady(name)
+}
+
+// desk returns a party's own folder, with only the named keys.
+func (c *upgrading) desk(keys ...string) string {
+	from, to := site.Dir(c.Dir), site.Dir(c.t.TempDir())
+	must(0, os.MkdirAll(filepath.Dir(to.Key("any")), 0o700))
+	must(0, os.WriteFile(to.Accord(), must(os.ReadFile(from.Accord())), 0o600))
+	for _, name := range keys {
+		must(0, os.WriteFile(to.Key(name), must(os.ReadFile(from.Key(name))), 0o600))
+	}
+	return string(to)
+}
+
+// propose has the operator, with only its own keys and the later release, ask for level 2. It returns the proposal's file.
+func (c *upgrading) propose(flags ...string) (string, harness.Result) {
+	desk := c.desk("operator", "gateway-0")
+	terms, proposal := filepath.Join(desk, "terms.toml"), filepath.Join(desk, "proposal")
+	if got := harness.RunProgram(c.t, c.next, "accord", "terms", "--dir", desk, "--out", terms); got.Exit != 0 {
+		c.t.Fatalf("%+v", got)
+	}
+	must(0, os.WriteFile(terms, []byte(strings.Replace(string(must(os.ReadFile(terms))), "\nlevel = 1\n", "\nlevel = 2\n", 1)), 0o600))
+	return proposal, harness.RunProgram(c.t, c.next, append([]string{"accord", "propose", "--dir", desk, terms, "--in=6s", "--out", proposal}, flags...)...)
+}
+
+// enact has the office sign a proposal, with only its own key.
+func (c *upgrading) enact(proposal string, flags ...string) harness.Result {
+	return harness.RunProgram(c.t, c.next, append([]string{"accord", "enact", "--dir", c.desk("office-0"), proposal, "--sign"}, flags...)...)
+}
+
+// wantRefusal fails the test unless a command has failed, and has named just the given nodes as unable to follow.
+func (c *upgrading) wantRefusal(got harness.Result, names ...string) {
+	c.t.Helper()
+	_, reasons, _ := strings.Cut(got.Stderr, "every node could follow")
+	for _, n := range c.Nodes() {
+		if got.Exit != 2 || strings.Contains(reasons, n.Name) != slices.Contains(names, n.Name) {
+			c.t.Fatalf("it should refuse, and name only %v: %+v", names, got)
+		}
+	}
+}
+
+// wantBuilds fails the test unless status gives each node the levels of the program that it runs.
+func (c *upgrading) wantBuilds() {
+	c.t.Helper()
+	type line struct {
+		Name string
+		build.Info
+	}
+	lines := harness.Lines[line](c.t, c.Run("status", "--json").Stdout)
+	for _, n := range c.Nodes("tap", "gateway", "vault", "replica", "office", "checker") {
+		want := map[bool]string{false: "1", true: "1,2"}[c.runs[n.Name] == c.next]
+		if !slices.ContainsFunc(lines, func(l line) bool { return l.Name == n.Name && l.Version == build.Release && l.Levels.String() == want }) {
+			c.t.Errorf("status should give %s the levels %s: %+v", n.Name, want, lines)
+		}
+	}
+}
+
+func (c *upgrading) hasLogged(name, text string) bool {
+	return strings.Contains(string(must(os.ReadFile(c.Node(name).Log))), text)
+}
+
+func (c *upgrading) hasFile(name, file string) bool {
+	_, err := os.Stat(filepath.Join(c.Node(name).Data, file))
+	return err == nil
+}
+
+const (
+	balancerPeriod   = 250 * time.Millisecond // between its checks of /health
+	streamsPerSecond = 50
+)
+
+// startLoad begins streams at a fixed rate, through a balancer that repeats no request. The package of this release
+// verifies each as it comes. stop fails the test if any did not arrive whole, and returns those that did.
+func (c *upgrading) startLoad() (stop func() []harness.Answer) {
+	id := must(config.LoadAccord(site.Dir(c.Dir).Accord())).ID().String()
+	verifier := must(receipt.NewVerifier(c.t.Context(), receipt.Config{Console: c.Console, AccordID: id}))
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running sync.WaitGroup
+	var using atomic.Pointer[[]string]
+	using.Store(&c.Links)
+	running.Go(func() {
+		for sleep.For(ctx, balancerPeriod) {
+			up := slices.DeleteFunc(slices.Clone(c.Links), func(link string) bool {
+				status, _ := harness.Get(link + "/health")
+				return status != http.StatusOK
+			})
+			if len(up) > 0 {
+				using.Store(&up)
+			}
+		}
+	})
+
+	var mu sync.Mutex
+	var whole []harness.Answer
+	var failures []string
+	connections := &http.Transport{DisableKeepAlives: true}
+	ask := func(link string, i int) {
+		var verified receipt.Exchange
+		client := http.Client{Timeout: harness.Timeout}
+		client.Transport = &receipt.Transport{Base: connections, Verifier: verifier, Verified: func(e *receipt.Exchange) { verified = *e }}
+		body := harness.Request(fmt.Sprint("Question ", i), 10+i%20, true)
+		response, err := client.Post(link+"/v1/chat/completions", "application/json", strings.NewReader(body))
+		var answer harness.Answer
+		if err == nil {
+			answer = harness.ReadAnswer(body, response)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if !answer.Whole() || verified.Receipt == "" {
+			failures = append(failures, fmt.Sprintf("at %s, from %s: %v, status %d, %q", time.Now().Format("15:04:05.000"), link, err, answer.Status, answer.Response))
+			return
+		}
+		whole = append(whole, harness.Answer{Request: verified.Request, Response: verified.Response, Receipt: verified.Receipt, Status: answer.Status})
+	}
+	running.Go(func() {
+		for i, began := 0, time.Now(); sleep.For(ctx, time.Until(began.Add(time.Duration(i)*time.Second/streamsPerSecond))); i++ {
+			up := *using.Load()
+			running.Go(func() { ask(up[i%len(up)], i) })
+		}
+	})
+	c.t.Cleanup(running.Wait)
+	return func() []harness.Answer {
+		cancel()
+		running.Wait()
+		if len(failures) > 0 {
+			c.t.Errorf("%d of %d requests failed, the first %s", len(failures), len(failures)+len(whole), failures[0])
+		}
+		return whole
+	}
+}

@@ -1,0 +1,204 @@
+package levels
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
+)
+
+var firstSeed = flag.Uint64("seed", 0, "The seed of the first order of the parties (default: a new one).")
+
+func TestPartiesUpgradeInAnyOrderGoBackAndRaiseTheLevelWithNoFailedRequest(t *testing.T) {
+	seed := *firstSeed
+	if seed == 0 {
+		seed = 1 + rand.Uint64N(1e6)
+	}
+	for i := range longtest.Pick[uint64](1, 3) {
+		t.Run(fmt.Sprint("seed ", seed+i), func(t *testing.T) { upgradeInSomeOrder(t, rand.New(rand.NewPCG(seed+i, 0))) })
+	}
+}
+
+// inSomeOrder returns all the nodes, party by party.
+func (c *upgrading) inSomeOrder(random *rand.Rand) []string {
+	var operator []string
+	for _, n := range c.Nodes("gateway", "vault") {
+		operator = append(operator, n.Name)
+	}
+	parties := [][]string{operator}
+	for _, n := range c.Nodes("tap", "replica", "office") {
+		parties = append(parties, []string{n.Name})
+	}
+	for i := range c.Nodes("checker") {
+		parties = append(parties, []string{fmt.Sprint("checker-", i), fmt.Sprint("replayer-", i)})
+	}
+	random.Shuffle(len(parties), func(i, j int) { parties[i], parties[j] = parties[j], parties[i] })
+	return slices.Concat(parties...)
+}
+
+func upgradeInSomeOrder(t *testing.T, random *rand.Rand) {
+	c := start(t, "--vaults=5", "--pace=100", "--epoch=2s")
+	stop, began := c.startLoad(), time.Now()
+	someReplica := func() string { return fmt.Sprint("replica-", random.IntN(4)) }
+	// A stage takes the parties in a new order. A replica is killed somewhere in the middle.
+	stage := func(what, program string, except ...string) {
+		names := slices.DeleteFunc(c.inSomeOrder(random), func(name string) bool { return slices.Contains(except, name) })
+		middle := 1 + random.IntN(len(names)-1)
+		c.install(program, names[:middle]...)
+		killed := someReplica()
+		c.crash(killed)
+		c.install(program, names[middle:]...)
+		c.wantBuilds()
+		t.Logf("after %.0f s, %s: %v, a crash of %s, %v", time.Since(began).Seconds(), what, names[:middle], killed, names[middle:])
+	}
+	lateTap, lateChecker := fmt.Sprint("tap-", random.IntN(2)), fmt.Sprint("checker-", random.IntN(3))
+
+	stage("upgraded", c.next, lateTap, lateChecker)
+	_, got := c.propose()
+	c.wantRefusal(got, lateChecker)
+	c.install(c.next, lateTap, lateChecker)
+	stage("rolled back", c.this)
+	c.Epochs() // The earlier release's commands still read all that the later one's nodes have signed.
+	if c.hasFile("office-0", "accepted-text.state") || c.hasFile("replica-0", "format-7") || c.hasLogged("replica-0", newCall) {
+		t.Error("the later release used level 2 before it was raised")
+	}
+	stage("upgraded again", c.next, lateTap)
+
+	// The level rises with one tap still on the earlier release, and the office dies halfway through converting its file.
+	must(0, os.WriteFile(filepath.Join(c.failpoints, "convert"), nil, 0o600))
+	proposal, got := c.propose()
+	if got.Exit == 0 {
+		got = c.enact(proposal)
+	}
+	if got.Exit != 0 {
+		t.Fatalf("the level was not raised: %+v", got)
+	}
+	c.Program = c.next
+	c.crash(someReplica())
+	harness.Eventually(t, "the office to convert its file", func() bool {
+		return len(must(filepath.Glob(filepath.Join(c.failpoints, "convert.*")))) > 0
+	})
+	if !c.hasFile("office-0", "accepted.state") || !c.hasFile("office-0", "accepted-text.state") {
+		t.Error("the office is not halfway")
+	}
+	c.crash("office-0")
+	c.crash(someReplica())
+	c.install(c.this, lateTap) // It can restart on the earlier release, too.
+	c.Settle()
+	c.install(c.next, lateTap)
+	t.Logf("after %.0f s, the level is raised", time.Since(began).Seconds())
+
+	answers := stop()
+	sum := c.WantClean()
+	t.Logf("%d answers, %d challenges in %d epochs", len(answers), sum.Challenges, sum.Epoch)
+	for _, finding := range c.Findings() {
+		if finding.Kind != "outage" || !strings.HasPrefix(finding.Subject, "tap-") {
+			t.Errorf("finding: %v", finding)
+		}
+	}
+	if coverage := c.Standing().Claims.Coverage; coverage.State != "holds" {
+		t.Errorf("coverage is %s: %s", coverage.State, coverage.Because)
+	}
+	c.wantLevelTwoInUse(sum.Epoch)
+	c.Program = c.this
+	c.WantSealed(answers...)
+}
+
+const newCall = "the call of level 2"
+
+// wantLevelTwoInUse checks that each of the three changes is in use by a closed epoch, and that evidence of both levels verifies.
+func (c *upgrading) wantLevelTwoInUse(closed int) {
+	if !slices.ContainsFunc([]string{"replica-0", "replica-1", "replica-2", "replica-3"}, func(name string) bool { return c.hasLogged(name, newCall) }) {
+		c.t.Error("no checker made the new call")
+	}
+	if c.hasFile("office-0", "accepted.state") {
+		c.t.Error("the office's file was not converted")
+	}
+	c.Must("accord", "fetch")
+	epochs := slices.DeleteFunc(c.Epochs()[:closed], func(e harness.Epoch) bool { return e.Challenges == 0 })
+	for _, e := range []harness.Epoch{epochs[0], epochs[len(epochs)-1]} {
+		bundle := filepath.Join(c.t.TempDir(), "bundle")
+		c.Must("export", "--epoch", fmt.Sprint(e.Epoch), "--out", bundle)
+		verify := []string{"verify", "--accord", site.Dir(c.Dir).Accord(), bundle}
+		if got := harness.RunProgram(c.t, c.next, verify...); got.Exit != 0 {
+			c.t.Errorf("epoch %d: %+v", e.Epoch, got)
+		}
+		// The earlier release must not call sound evidence unsound.
+		if got := harness.RunProgram(c.t, c.this, verify...); got.Exit != 2 || !strings.Contains(got.Stderr, installAdvice) {
+			c.t.Errorf("epoch %d, by the earlier release: %+v", e.Epoch, got)
+		}
+	}
+}
+
+const installAdvice = "the accord has level 2, and release 0.2.0 speaks only 1"
+
+func TestNodesThatCannotFollowAreNamedAndStopIfTheLevelIsRaisedAnyway(t *testing.T) {
+	longtest.Only(t)
+	c := start(t, "--vaults=5")
+	late := []string{"vault-1", "replica-2", "checker-1", "replayer-2", "office-0", "tap-1"}
+	for _, n := range c.Nodes() {
+		if !slices.Contains(late, n.Name) {
+			c.install(c.next, n.Name)
+		}
+	}
+	c.Stop("gateway-1")
+	_, got := c.propose()
+	c.wantRefusal(got, "gateway-1", "vault-1", "replica-2", "checker-1", "office-0")
+	proposal, _ := c.propose("--force")
+	c.wantRefusal(c.enact(proposal), "replica-2", "checker-1", "checker-2", "office-0")
+	c.launch("gateway-1", c.next)
+
+	stale := c.desk("office-0")
+	proposal, _ = c.propose("--force")
+	if got := c.enact(proposal, "--force"); got.Exit != 0 {
+		t.Fatalf("%+v", got)
+	}
+	for _, name := range late[:5] {
+		harness.Eventually(t, name+" to stop", func() bool { return c.hasLogged(name, installAdvice) && !harness.Running(c.Node(name).PID) })
+		c.launch(name, c.next)
+	}
+	if got := harness.Run(t, "standing", "--dir", stale); got.Exit != 2 || got.Stdout != "" || !strings.Contains(got.Stderr, installAdvice) {
+		t.Errorf("the earlier release's command should say only that it is too old: %+v", got)
+	}
+	c.Program = c.next
+	c.WaitReady(late...)
+	harness.Eventually(t, "level 2", func() bool { return c.Metric("checker-1", "tapseal_level") == 2 })
+	answers := c.Chat(20)
+	c.WantClean()
+	c.WantSealed(answers...)
+
+	// There is no way back, even for a node that has lost its copy of the amendment.
+	c.Stop("vault-0")
+	must(0, os.Remove(filepath.Join(c.Node("vault-0").Data, "amended.toml")))
+	c.launch("vault-0", c.this)
+	harness.Eventually(t, "vault-0 to refuse its folder", func() bool { return c.hasLogged("vault-0", "is a data folder of level 2") })
+}
+
+func TestNodesThatShareNoLevelRefuseEachOtherAndSaySo(t *testing.T) {
+	longtest.Only(t)
+	path := must(filepath.Abs("../../core/rpc/tls.go"))
+	skipped := harness.BinaryWith(t, map[string]string{
+		path: longtest.Changed(t, path, "build.This.String()", `build.Info{Version: "0.4.0", Commit: "x", Levels: build.Levels{2, 3}, TapLevels: build.Levels{1}}.String()`),
+	})
+	c := harness.Start(t, "--vaults=5")
+	c.Drain("vault-0")
+	c.StartByHand("vault-0", append([]string{skipped}, c.Node("vault-0").Argv[1:]...))
+	harness.Eventually(t, "the gateway to complain", func() bool {
+		return strings.Contains(string(must(os.ReadFile(c.Node("gateway-0").Log))), `upgrade the older of the two","node":"gateway-0","peer":"vault-0"`)
+	})
+	harness.Eventually(t, "status to name the incompatible vault, and no other", func() bool {
+		result := c.Run("status", "--json")
+		lines := slices.DeleteFunc(harness.Lines[health.Line](t, result.Stdout), func(l health.Line) bool { return l.State != health.Incompatible })
+		return result.Exit == 1 && len(lines) == 1 && lines[0].Name == "vault-0" && strings.Contains(lines[0].Detail, "it speaks level 2,3")
+	})
+}
