@@ -101,3 +101,23 @@ We built a prototype that judges coverage 50 epochs at a time, from what each ch
 | One short outage | 0 | 138 |
 
 Budgets run across chapters, and an outage is outlived only by what follows it. So each rule would need its own running state, and the bounds their sorted epochs, in every reader at once, with old dossiers' figures unchanged. That is a rewrite of package `standing`, and is not done. A window would leave the whole life unconfirmed.
+
+## Smaller designs, on paper
+
+None was built, since none both bounds memory and keeps every figure.
+
+| Design | Why not |
+|---|---|
+| Keep today's rules, and page the epochs in from the cache | The console judges the whole life every second, and the rules make about twenty passes. By the table above, judging a year of five-minute epochs already takes over a second from memory |
+| Keep only eventful epochs, and sums of the rest | `unprobedStretches`, `lostTime` and `ProbesIn` carry state through quiet epochs too. And a real site has events often |
+| Drop an old epoch's cosignatures and shares | It saves under half, and still grows |
+| Keep only the last two months, and read older periods on demand | The whole life, which is the default period, would need them all again |
+
+What would work is a running state for each rule, over the epochs before the last two months. These are the parts that make it large.
+
+- **The bounds.** `assure` needs the most thinly sampled epochs, and `leastBad` the most densely sampled, as many as the failures allow. A new failure raises that number, so the state must be made again from the cache.
+- **Old epochs change.** A late vote, a late probe report or a mended hole also means making it again.
+- **The cache lacks timesheets and probe reports.** Without them an old period's page would wait for the replicas.
+- **The console reads backwards,** and a running state goes forwards.
+- **The register's keeper** reads its file whole, and a site that has left is judged from all its epochs.
+- **Five readers list epochs themselves:** the findings, the cases' items, the epochs' page, the breakdown's steps, and the report's annex.
