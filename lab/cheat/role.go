@@ -6,6 +6,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
@@ -25,6 +26,8 @@ type NodeFlags struct {
 	Pace                float64 `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
 	StandInAccelerators float64 `placeholder:"N" help:"Gateway: how many accelerators the stand-in has (default: an equal part of those that the accord declares)."`
 	StandInHardware     string  `type:"path" placeholder:"FILE" help:"Gateway: share the stand-in's accelerators with this machine's other gateways that name this file."`
+
+	StandInReadTime time.Duration `help:"Gateway: how long the stand-in takes to read a prompt of over 32 KiB (default: as little as it can)."`
 
 	ChapterEpochs uint64 `hidden:""` // see replica.Options
 }
@@ -51,7 +54,8 @@ func (s Set) Role(flags NodeFlags) daemon.Role {
 			}
 			standIn := model.NewEngine(model.Options{
 				Pace: flags.Pace, Links: linksOf(self), Metrics: self.Metrics, Hardware: pool, Accord: self.Accord,
-				Percent: func() int64 { return self.Policy().Compute.EnginePercent },
+				ReadTime: flags.StandInReadTime,
+				Percent:  func() int64 { return self.Policy().Compute.EnginePercent },
 			})
 			defer standIn.Close()
 			hooks.Engine, hooks.Capacity = standIn, standIn.Capacity()

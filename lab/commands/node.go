@@ -61,7 +61,7 @@ func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 	for _, m := range self.Accord().Latest().Models {
 		models = append(models, &m)
 	}
-	standIn := model.NewEngine(model.Options{Pace: c.Role.Pace, Metrics: self.Metrics})
+	standIn := model.NewEngine(model.Options{Pace: c.Role.Pace, ReadTime: c.Role.StandInReadTime, Metrics: self.Metrics})
 	defer standIn.Close()
 	engine, err := c.Role.Route(ctx, self, standIn)
 	if err != nil {

@@ -46,6 +46,9 @@ type Options struct {
 	Workers    int      // for each model; default three quarters of GOMAXPROCS, so that I/O never queues behind them
 	Metrics    *monitor.Metrics
 
+	// ReadTime is how long a prompt of more than longPrompt bytes waits before its first token, as in a real engine.
+	ReadTime time.Duration
+
 	// Hardware limits how fast all the models together can work. If it is nil, only the CPU does.
 	Hardware *hardware.Pool
 	// Percent, if set, returns the share of Hardware that the engine may use: see [wire.Compute.EnginePercent].
@@ -69,6 +72,7 @@ type Engine struct {
 	percent    func() int64 // may be nil
 	maxStreams int64        // of all links together
 	links      int64
+	readTime   time.Duration
 	crowd      int64 // a batch for each worker of a model
 	fill       int64 // how many streams a worker takes before the next worker is used
 
@@ -97,6 +101,7 @@ func NewEngine(o Options) *Engine {
 		accord:     o.Accord,
 		hardware:   o.Hardware,
 		percent:    o.Percent,
+		readTime:   o.ReadTime,
 		maxStreams: int64(cmp.Or(o.MaxStreams, 1<<12)),
 		crowd:      int64(workers * limitedBatch),
 		fill:       4,
@@ -204,6 +209,9 @@ func (e *Engine) start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 			s.begin(w.model)
 			<-e.readers
 			e.unread.Add(-int64(unread))
+			if unread > longPrompt {
+				time.Sleep(e.readTime)
+			}
 			w.enqueue(s)
 		}()
 	}
