@@ -32,6 +32,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [main-job](main-job.md) | What is the number that matters? | Audited requests a second, with at most 25 ms added at p99 |
 | [load](load.md) | How is it measured without flattery? | An open loop that checks every answer |
 | [measuring](measuring.md) | How is a gain told from a quiet host? | Stolen time and the floor beside every trial, and noise on demand |
+| [measuring-speed](measuring-speed.md) | How is each target of speed measured with one command? | The deployed rate of samples, proxies beside the audit, and one link of a fleet on ten cores |
 | **Serving** | | |
 | [commitments](commitments.md) | What does a tap commit? | Two salted running hashes, records of one size, one signature a frame. **Its hashes were replaced by [format](format.md)** |
 | [format](format.md) | What must change so that any engine can be audited? | Typed events in one string of bytes, opaque metadata, padding, and a nonce from the tap |

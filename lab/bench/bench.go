@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -43,17 +42,19 @@ type Bench struct {
 	Duration  time.Duration // the length of a reported trial; a search's trials are a third as long
 	Interrupt bool          // see [Plan.Interrupt]; a search's paced trials are always interrupted
 	LoadFlags []string      // see [Plan.Flags]
+	History   bool          // see [Plan.History]; a search's short trials keep none
 	Host      Host          // New fills in its FloorServers
+	Seed      uint64        // of the latest plan; each takes the next
 	Log       io.Writer
 
-	seed         uint64
+	setup        Setup
 	stopFloor    context.CancelFunc
 	floorServers sync.WaitGroup
 }
 
 // New starts both clusters. With a pace of 0 the model runs as fast as it can.
 func New(ctx context.Context, s Setup, pace float64, duration time.Duration, log io.Writer) (_ *Bench, err error) {
-	b := &Bench{Pace: pace, Duration: duration, Log: log}
+	b := &Bench{Pace: pace, Duration: duration, Log: log, setup: s}
 	paced := fmt.Sprint("--pace=", pace)
 	if b.Bare, err = s.Start(ctx, paced, "--bare"); err != nil {
 		return nil, err
@@ -67,13 +68,17 @@ func New(ctx context.Context, s Setup, pace float64, duration time.Duration, log
 		b.Bare.Close()
 		return nil, err
 	}
+	ctx, b.stopFloor = context.WithCancel(ctx)
+	if s.Distance != nil { // This machine's floor says nothing of a network's.
+		b.Host.Cores = s.ServerCores
+		return b, nil
+	}
 	var replicas int
 	for _, n := range b.Audited.Nodes {
 		if n.Role == "replica" {
 			replicas++
 		}
 	}
-	ctx, b.stopFloor = context.WithCancel(ctx)
 	if b.Host.FloorServers, err = b.serveFloor(ctx, filepath.Dir(string(b.Audited.Dir)), replicas); err != nil {
 		b.Close()
 		return nil, err
@@ -91,9 +96,12 @@ func (b *Bench) Close() {
 
 // Plan returns a plan for a reported trial, with requests that no earlier plan had.
 func (b *Bench) Plan(rate float64) Plan {
-	b.seed++
-	p := Plan{Rate: rate, Warmup: 2 * time.Second, Duration: b.Duration, Seed: b.seed, Pace: b.Pace, Flags: b.LoadFlags, Host: b.Host}
-	p.Mix = b.Mix
+	b.Seed++
+	p := Plan{Rate: rate, Warmup: 2 * time.Second, Duration: b.Duration, Seed: b.Seed, Pace: b.Pace, Flags: b.LoadFlags, Host: b.Host}
+	p.Mix, p.History = b.Mix, b.History
+	if rate == 0 {
+		return p
+	}
 	if b.Pace > 0 { // warm up until the number of open streams has nearly stopped growing
 		p.Warmup += time.Duration(2 * load.AnswerMean / b.Pace * float64(time.Second))
 		p.Interrupt = b.Interrupt
@@ -117,11 +125,20 @@ func (b *Bench) Run(ctx context.Context, c *Cluster, p Plan) (*Trial, error) {
 type Comparison struct {
 	Audited, Bare *Trial
 	Audit         Audit
+	Sealed        int64  // how many receipts were looked up, under [Plan.History]; all were sealed
 	Proxy         string // the program that stood in the audit's place, if any
 }
 
 // Added returns the latency that the audit adds.
 func (c *Comparison) Added() P99 { return c.Audited.P99().Over(c.Bare.P99()) }
+
+// of returns the comparison of one group.
+func (c *Comparison) of(g load.Group) *Comparison {
+	return &Comparison{Audited: c.Audited.Of(g), Bare: c.Bare.Of(g)}
+}
+
+// stolen returns the most cores that the hypervisor withheld in either trial.
+func (c *Comparison) stolen() float64 { return max(c.Audited.Host.Stolen, c.Bare.Host.Stolen) }
 
 // OwnCores returns the cores that the audit itself kept busy: the cluster's, less the bare server's.
 func (c *Comparison) OwnCores() float64 { return c.Audited.Cores() - c.Bare.Cores() }
@@ -129,7 +146,7 @@ func (c *Comparison) OwnCores() float64 { return c.Audited.Cores() - c.Bare.Core
 // String sums up the comparison in one line. The floor is that of the audited trial.
 func (c *Comparison) String() string {
 	text := fmt.Sprintf("%.0f/s adds %s; %.1f cores; ", c.Audited.Plan.Rate, c.Audited.each(func(g load.Group) string {
-		of := Comparison{Audited: c.Audited.Of(g), Bare: c.Bare.Of(g)}
+		of := c.of(g)
 		median, floors := ms(of.Audited.Median()-of.Bare.Median()), ""
 		if floor := c.Audited.Host.Floor.At(50); floor > 0 {
 			floors = fmt.Sprintf(" (%.1f floors)", median/ms(floor))
@@ -139,7 +156,10 @@ func (c *Comparison) String() string {
 	if c.Proxy == "" && c.Audited.Bytes().New > 0 { // an older generator counts no bytes
 		text += c.Audited.Storage() + "; "
 	}
-	text += fmt.Sprintf("stolen %.2f", c.Audited.Host.Stolen)
+	text += fmt.Sprintf("stolen %.2f", c.stolen())
+	if c.stolen() > MaxStolen {
+		text += " STARVED"
+	}
 	if !c.Sustained() {
 		text += "; NOT sustained"
 	}
@@ -206,12 +226,11 @@ func (t *Trial) baseline(run func() (*Trial, error)) (*Trial, error) {
 
 // Compare sends a plan to both clusters, and checks the audit.
 func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) {
-	c = new(Comparison)
 	if b.Audited.Bare() {
-		c.Proxy = b.Audited.name
+		c = &Comparison{Proxy: b.Audited.name}
 		c.Audited, err = b.Run(ctx, b.Audited, p)
 	} else {
-		c.Audited, c.Audit, err = b.runAudited(ctx, p)
+		c, err = b.runAudited(ctx, p)
 	}
 	if err != nil {
 		return nil, err
@@ -222,31 +241,45 @@ func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) 
 	return c, errors.Join(b.Audited.CheckNoneEnded(), b.Bare.CheckNoneEnded())
 }
 
-func (b *Bench) runAudited(ctx context.Context, p Plan) (t *Trial, a Audit, err error) {
+// runAudited returns a comparison that lacks its bare trial.
+func (b *Bench) runAudited(ctx context.Context, p Plan) (c *Comparison, err error) {
 	if err := b.Audited.noteEpochs(ctx); err != nil {
-		return nil, a, err
+		return nil, err
 	}
-	if t, err = b.Run(ctx, b.Audited, p); err != nil {
-		return nil, a, err
+	c = new(Comparison)
+	if c.Audited, err = b.Run(ctx, b.Audited, p); err != nil {
+		return nil, err
 	}
-	a, err = b.Audited.Audit(ctx)
-	return t, a, err
+	if c.Audit, err = b.Audited.Audit(ctx); err != nil {
+		return nil, err
+	}
+	c.Sealed, err = b.Audited.CheckSealed(ctx)
+	return c, err
 }
 
-// compareWarm is Compare for clusters that have just started. A new process takes a fault for each page that its heap
-// touches, which is slow on a virtual machine. Flat out, a plan's warm-up is too short to cover that, so both clusters
-// first get a short trial at half the rate.
+// compareWarm is Compare for clusters that have just started.
 func (b *Bench) compareWarm(ctx context.Context, rate float64) (*Comparison, error) {
-	if b.Pace == 0 {
-		warmup := b.Plan(rate / 2)
-		warmup.Duration = time.Second
-		for _, c := range []*Cluster{b.Bare, b.Audited} {
-			if _, err := c.Run(ctx, warmup); err != nil {
-				return nil, err
-			}
-		}
+	if err := b.warm(ctx, rate, b.Bare, b.Audited); err != nil {
+		return nil, err
 	}
 	return b.Compare(ctx, b.Plan(rate))
+}
+
+// warm readies new clusters for a trial. A new process takes a fault for each page that its heap touches, which is slow
+// on a virtual machine. Flat out, a plan's warm-up is too short to cover that, so each cluster first gets a short trial
+// at half the rate.
+func (b *Bench) warm(ctx context.Context, rate float64, clusters ...*Cluster) error {
+	if b.Pace > 0 {
+		return nil
+	}
+	warmup := b.Plan(rate / 2)
+	warmup.Duration = time.Second
+	for _, c := range clusters {
+		if _, err := c.Run(ctx, warmup); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // HighestBare returns the trial at the highest rate that the bare server sustains.
@@ -291,7 +324,7 @@ func (b *Bench) HighestAudited(ctx context.Context) (*Comparison, error) {
 // short returns a plan for one of a search's trials, which are shorter than the one that is reported.
 func (b *Bench) short(rate float64) Plan {
 	p := b.Plan(rate)
-	p.Duration, p.Interrupt = p.Duration/3, b.Pace > 0
+	p.Duration, p.Interrupt, p.History = p.Duration/3, b.Pace > 0, false
 	return p
 }
 
@@ -301,7 +334,7 @@ func (b *Bench) guess(perCore float64) float64 {
 	if b.Pace > 0 {
 		perCore /= 20 // each token is then sent separately, which costs far more
 	}
-	return perCore * float64(runtime.NumCPU()) / (1 + 15*b.Agents + 200*b.Huge) // each costs about so many chats
+	return perCore * float64(b.setup.serverCores()) / (1 + 15*b.Agents + 200*b.Huge) // each costs about so many chats
 }
 
 const minRate = 20
@@ -333,31 +366,4 @@ func search(rate float64, sustained func(float64) (bool, error)) (float64, error
 		}
 	}
 	return low, nil
-}
-
-// Report measures at the given rate, or else finds the highest, and writes what it found. Its last
-// line is the headline: CPU for each request at a given rate, or else the highest audited rate.
-func (b *Bench) Report(ctx context.Context, rate float64) (c *Comparison, err error) {
-	var bare *Trial
-	if rate > 0 {
-		c, err = b.compareWarm(ctx, rate)
-	} else if bare, err = b.HighestBare(ctx); err == nil {
-		c, err = b.HighestAudited(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	name := b.Audited.name
-	fmt.Fprintf(b.Log, "cores: %.1f %s (%s), %.1f bare\n", c.Audited.Cores(), name, c.Audited.Costs(), c.Bare.Cores())
-	if c.Proxy == "" {
-		fmt.Fprintln(b.Log, c.Audit)
-	}
-	fmt.Fprintln(b.Log, c)
-	if bare != nil {
-		fmt.Fprintf(b.Log, "highest bare rate: %.0f; %s over bare: %.2f\n", bare.Rate(), name, c.Audited.Rate()/bare.Rate())
-		fmt.Fprintf(b.Log, "%.0f %s requests/s\n", c.Audited.Rate(), name)
-	} else {
-		fmt.Fprintf(b.Log, "%.1f µs of CPU per %s request\n", c.Audited.Cost(), name)
-	}
-	return c, nil
 }

@@ -7,7 +7,8 @@
 //
 // Read bench.go first, for the comparison and the search for the highest rate. trial.go runs one trial,
 // host.go says how good the machine was meanwhile, and cluster.go starts a cluster and checks its audit.
-// proxy.go puts an ordinary proxy in the audit's place.
+// proxy.go puts an ordinary proxy in the audit's place. report.go has the measurements on offer, and figures.go their summary.
+// distant.go puts the cluster across an imitated network.
 package bench
 
 import (
@@ -17,15 +18,20 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/prometheus/procfs"
 
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/bench/distance"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
@@ -40,7 +46,35 @@ type Setup struct {
 	Generator string   // the tapseal command that sends the load; default Binary
 	Dir       string   // under which the cluster's folder is made; default the temporary directory
 	Flags     []string // for "tapseal up"
-	Proxy     string   // "nginx" or "smg": [New] then measures that program in place of the audit
+	Proxy     string   // "nginx", "haproxy" or "smg": [New] then measures that program in place of the audit
+
+	ServerCores Cores // to which the nodes and proxies are confined
+	LoadCores   Cores // to which the generators are
+
+	Distance *distance.Options // if the cluster is to stand for one link of a large fleet; it needs [distance.UpFlags]
+}
+
+// serverCores returns how many cores the servers have.
+func (s Setup) serverCores() int { return cmp.Or(len(s.ServerCores), runtime.NumCPU()) }
+
+// samplesAnHour is what a deployed accord draws by default. "tapseal up" draws 24 times as many, so that a demo catches a
+// cheat soon, and replaying those would take a core.
+const samplesAnHour = 3000
+
+// WithHourlySamples returns flags for "tapseal up" that draw at least samplesAnHour, in epochs of the length that the
+// given flags set. Any --samples among those still wins, because it comes later.
+func WithHourlySamples(flags []string) []string {
+	var epoch time.Duration
+	for i, flag := range flags {
+		if flag == "--epoch" && i+1 < len(flags) {
+			flag += "=" + flags[i+1]
+		}
+		if length, ok := strings.CutPrefix(flag, "--epoch="); ok {
+			epoch, _ = time.ParseDuration(length) // "tapseal up" refuses a bad one
+		}
+	}
+	samples := max(2, (samplesAnHour*epoch+time.Hour-1)/time.Hour) // one by request, and one by byte
+	return append([]string{fmt.Sprintf("--samples=%d", samples)}, flags...)
 }
 
 // A Cluster is a running "tapseal up".
@@ -51,7 +85,9 @@ type Cluster struct {
 	name              string             // for reports
 	target            []string           // the flags that point a generator at it
 	proxies           []*cluster.Process // in front of its links, if any
+	link              *distance.Link     // under [Setup.Distance]
 	binary, generator string
+	loadCores         Cores
 	up                *cluster.Process
 	answered          int64 // over all trials
 
@@ -68,19 +104,15 @@ func (s Setup) Start(ctx context.Context, flags ...string) (_ *Cluster, err erro
 		return nil, err
 	}
 	c := &Cluster{Dir: site.Dir(filepath.Join(dir, "cluster")), binary: s.Binary, generator: cmp.Or(s.Generator, s.Binary)}
-	c.name, c.target = "audited", []string{"--dir", string(c.Dir)}
-	log := filepath.Join(dir, "up.log")
-	argv := append([]string{s.Binary, "up", "--dir", string(c.Dir), "--no-restart", "--epoch=5s"}, s.Flags...)
-	if c.up, err = cluster.StartProcess(append(argv, flags...), log); err != nil {
-		return nil, errors.Join(err, os.RemoveAll(dir))
+	c.name, c.target, c.loadCores = "audited", []string{"--dir", string(c.Dir)}, s.LoadCores
+	argv := slices.Concat([]string{s.Binary, "up", "--dir", string(c.Dir), "--no-restart", "--epoch=5s"}, s.Flags, flags)
+	argv = s.ServerCores.confine(argv...)
+	if s.Distance == nil {
+		err = c.launch(ctx, argv)
+	} else {
+		err = c.startDistant(ctx, *s.Distance, argv)
 	}
-	err = c.await(ctx, "the cluster to serve", func() (bool, error) {
-		var err error
-		c.Manifest, err = cluster.ReadManifest(c.Dir)
-		return err == nil, nil
-	})
 	if err != nil {
-		err = fmt.Errorf("%w: %s", err, cluster.LogTail(log, 3))
 		c.Close()
 		return nil, err
 	}
@@ -90,10 +122,35 @@ func (s Setup) Start(ctx context.Context, flags ...string) (_ *Cluster, err erro
 	return c, nil
 }
 
+// launch runs "tapseal up", and waits until it serves.
+func (c *Cluster) launch(ctx context.Context, argv []string) (err error) {
+	log := filepath.Join(filepath.Dir(string(c.Dir)), "up.log")
+	if c.up, err = cluster.StartProcess(argv, log); err != nil {
+		return err
+	}
+	err = c.await(ctx, "the cluster to serve", func() (bool, error) {
+		var err error
+		c.Manifest, err = cluster.ReadManifest(c.Dir)
+		return err == nil, nil
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, cluster.LogTail(log, 3))
+	}
+	return nil
+}
+
 // Close stops the cluster and removes its folder.
 func (c *Cluster) Close() {
 	c.stopProxies()
-	c.up.Stop()
+	if c.up != nil {
+		c.up.Stop()
+	}
+	if c.link != nil {
+		if err := c.link.Close(); err != nil {
+			slog.Warn("the tap's disk is still mounted; unmount it by hand", "folder", c.Dir, "err", err)
+			return
+		}
+	}
 	os.RemoveAll(filepath.Dir(string(c.Dir)))
 }
 
@@ -228,7 +285,7 @@ func (j *auditProgress) see(epochs []Epoch) (done bool, err error) {
 		}
 	}
 	j.KeptUp = j.KeptUp && open <= maxOpenEpochs
-	return done && covered >= j.answered && j.Verdicts > 0, nil
+	return done && covered >= j.answered && (j.Verdicts > 0 || j.answered == 0), nil
 }
 
 // CheckNoneEnded returns an error if a node has ended. The cluster may still serve without that node, but

@@ -22,10 +22,19 @@ type Conditions struct {
 	Floor  floor.Waits `json:"-"` // empty if it was not measured
 }
 
+// MaxStolen is how many cores the hypervisor may withhold before a trial's delays say more of the host than of the audit.
+const MaxStolen = 0.5
+
+// Starved reports whether more was withheld. Such a trial is marked, and reported with the rest.
+func (c Conditions) Starved() bool { return c.Stolen > MaxStolen }
+
 func (c Conditions) String() string {
 	text := fmt.Sprintf("stolen %.2f, idle %.1f", c.Stolen, c.Idle)
 	if len(c.Floor) > 0 {
 		text = fmt.Sprintf("floor %.2f/%.1f ms, %s", ms(c.Floor.At(50)), ms(c.Floor.At(99)), text)
+	}
+	if c.Starved() {
+		text += ", STARVED"
 	}
 	if c.Noise > 0 {
 		text += fmt.Sprintf(", noise %.1f%%", 100*c.Noise)
@@ -38,6 +47,7 @@ const floorInterval = 40 * time.Millisecond
 
 // A Host measures this machine's conditions. The zero value has no noise, and does not measure the floor.
 type Host struct {
+	Cores        Cores // whose stolen and idle time counts
 	Noise        *noise.Source
 	FloorServers []string // the addresses at which [floor.Serve] runs, one for each replica
 }
@@ -45,7 +55,7 @@ type Host struct {
 // Watch returns the conditions over the coming period, once that has passed.
 func (h Host) Watch(ctx context.Context, period time.Duration) (c Conditions, err error) {
 	began, taken := time.Now(), h.Noise.Taken()
-	before, errBefore := hostTimes()
+	before, errBefore := h.times()
 	measured := make(chan error, 1)
 	go func() {
 		var err error
@@ -55,7 +65,7 @@ func (h Host) Watch(ctx context.Context, period time.Duration) (c Conditions, er
 		measured <- err
 	}()
 	sleep.For(ctx, period)
-	after, errAfter := hostTimes()
+	after, errAfter := h.times()
 	seconds := time.Since(began).Seconds()
 	c.Stolen = (after.Steal - before.Steal) / seconds
 	c.Idle = (after.Idle + after.Iowait - before.Idle - before.Iowait) / seconds
@@ -64,13 +74,25 @@ func (h Host) Watch(ctx context.Context, period time.Duration) (c Conditions, er
 	return c, err
 }
 
-func hostTimes() (procfs.CPUStat, error) {
+// times adds up the stolen and idle time of the cores.
+func (h Host) times() (sum procfs.CPUStat, err error) {
+	if len(h.Cores) == 0 {
+		if h.Cores, err = AllowedCores(); err != nil {
+			return sum, err
+		}
+	}
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return procfs.CPUStat{}, err
+		return sum, err
 	}
 	stat, err := proc.Stat()
-	return stat.CPUTotal, err
+	for _, core := range h.Cores {
+		times := stat.CPU[int64(core)]
+		sum.Steal += times.Steal
+		sum.Idle += times.Idle
+		sum.Iowait += times.Iowait
+	}
+	return sum, err
 }
 
 // serveFloor starts a number of the floor's servers on this machine, with their files in dir, and returns their

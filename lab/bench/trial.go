@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -24,15 +25,19 @@ import (
 // open. It keeps each well inside a common limit of 20,000 open files.
 const streamsPerGenerator = 12_000
 
+// ratePerGenerator is the most that one generator is asked to send. A single goroutine of it schedules every request.
+const ratePerGenerator = 45_000
+
 // A Plan is the load of one trial.
 type Plan struct {
-	Rate             float64
+	Rate             float64 // with 0, nothing is sent
 	Warmup, Duration time.Duration
 	Seed             uint64
 	Pace             float64 // the pace that the cluster was started with
 	Mix
 	Flags     []string       // further flags for "tapseal load"
 	Interrupt bool           // at the end, do not wait for the last answers: at a slow pace that takes a minute
+	History   bool           // keep every audited exchange for [Cluster.CheckSealed], which doubles the generators' work
 	Watch     map[int]string // further processes whose CPU to measure: a role for each pid
 	Host      Host           // measures the conditions
 	During    func()         // called when the warm-up ends, in its own goroutine
@@ -60,19 +65,19 @@ type Trial struct {
 	Plan     Plan                     `json:"-"`
 	Ordinary *load.GroupResult        `json:"-"` // the chats, which its methods describe; but see [Trial.Of]
 	CPU      map[string]time.Duration // by role, with "load" for the generators, after the warm-up
-	Host     Conditions               // over the same period
+	Memory   map[string]int           // resident bytes by role, at the end of that period
+	Host     Conditions               // over that period
 	Stored   int64                    // bytes that the vaults gained in that period
 	Samples  int64                    // those of them that are copies of drawn samples
+	Written  int64                    // bytes that all nodes sent to their disks in that period
+	Metrics  Metrics                  `json:"-"` // how much they grew in it; nil for a bare server, or if a node did not answer
 }
 
 // Run sends a plan's load. A wrong answer is an error.
-func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
+func (c *Cluster) Run(ctx context.Context, p Plan) (_ *Trial, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	generators := 1
-	if p.Pace > 0 {
-		generators = int(math.Ceil(p.Rate * load.MeanAnswer(p.Agents+p.Huge) / p.Pace / streamsPerGenerator))
-	}
+	generators := p.generators()
 	roles := map[int]string{}
 	for _, n := range c.Nodes {
 		roles[n.PID] = n.Role
@@ -82,21 +87,22 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 	var commands []*exec.Cmd
 	outputs, complaints := make([]bytes.Buffer, generators), make([]bytes.Buffer, generators)
 	for i := range generators {
-		cmd := exec.CommandContext(ctx, c.generator, slices.Concat([]string{
-			"load", "--json", "--quiet", "--start", start.Format(time.RFC3339Nano),
-			fmt.Sprint("--rate=", p.Rate/float64(generators)), fmt.Sprint("--seed=", p.Seed<<8+uint64(i)),
-			fmt.Sprint("--warmup=", p.Warmup), fmt.Sprint("--duration=", p.Duration),
-			fmt.Sprint("--pace=", p.Pace), fmt.Sprint("--timeout=", timeout(p.Pace)),
-		}, c.target, p.Mix.flags(), p.Flags)...)
+		argv := c.loadCommand(p, start, i)
+		cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 		cmd.Stdout, cmd.Stderr = &outputs[i], &complaints[i]
 		if err := cmd.Start(); err != nil {
 			return nil, err
 		}
 		commands, roles[cmd.Process.Pid] = append(commands, cmd), "load"
 	}
+	calm, err := c.disturb(p, start)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, calm()) }()
 
 	sleep.For(ctx, time.Until(start.Add(p.Warmup)))
-	before := cpuTimes(roles)
+	before := usage(roles)
 	if p.During != nil {
 		go p.During()
 	}
@@ -105,10 +111,16 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		all, samples := c.storedUntil(ctx, end)
 		stored <- [2]int64{all, samples}
 	}()
+	metrics := make(chan Metrics, 1)
+	go func() { metrics <- c.metricsUntil(ctx, end) }()
 	conditions, hostErr := p.Host.Watch(ctx, time.Until(end))
-	t := &Trial{Plan: p, CPU: map[string]time.Duration{}, Host: conditions}
-	for pid, used := range cpuTimes(roles) {
-		t.CPU[roles[pid]] += used - before[pid]
+	t := &Trial{Plan: p, CPU: map[string]time.Duration{}, Memory: map[string]int{}, Host: conditions}
+	for pid, used := range usage(roles) {
+		t.CPU[roles[pid]] += used.cpu - before[pid].cpu
+		t.Memory[roles[pid]] += used.resident
+		if roles[pid] != "load" {
+			t.Written += used.written - before[pid].written
+		}
 	}
 
 	if p.Interrupt {
@@ -125,10 +137,13 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		}
 		results = append(results, &outputs[i])
 	}
-	var err error
-	if t.Result, err = load.Merged(io.MultiReader(results...)); err != nil {
-		return nil, err
+	t.Result = &load.Result{Seconds: p.Duration.Seconds(), Groups: map[load.Group]*load.GroupResult{}}
+	if generators > 0 {
+		if t.Result, err = load.Merged(io.MultiReader(results...)); err != nil {
+			return nil, err
+		}
 	}
+	t.Metrics = <-metrics
 	gained := <-stored
 	t.Ordinary, t.Stored, t.Samples = t.Group(load.Ordinary), gained[0], gained[1]
 	c.answered += t.Counts().Answered
@@ -138,6 +153,30 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		return nil, fmt.Errorf("%w: answers were wrong\n%s", ErrUnsound, &report)
 	}
 	return t, hostErr
+}
+
+// generators returns how many generators share the plan's load.
+func (p Plan) generators() int {
+	n := p.Rate / ratePerGenerator
+	if p.Pace > 0 {
+		n = max(n, p.Rate*load.MeanAnswer(p.Agents+p.Huge)/p.Pace/streamsPerGenerator)
+	}
+	return int(math.Ceil(n))
+}
+
+// loadCommand returns the command of one of a plan's generators.
+func (c *Cluster) loadCommand(p Plan, start time.Time, generator int) []string {
+	seed := p.Seed<<8 + uint64(generator)
+	argv := slices.Concat([]string{
+		c.generator, "load", "--json", "--quiet", "--start", start.Format(time.RFC3339Nano),
+		fmt.Sprint("--rate=", p.Rate/float64(p.generators())), fmt.Sprint("--seed=", seed),
+		fmt.Sprint("--warmup=", p.Warmup), fmt.Sprint("--duration=", p.Duration),
+		fmt.Sprint("--pace=", p.Pace), fmt.Sprint("--timeout=", timeout(p.Pace)),
+	}, c.target, p.Mix.flags(), p.Flags)
+	if p.History && !c.Bare() {
+		argv = append(argv, fmt.Sprint("--history=", c.historyPrefix(), seed))
+	}
+	return c.loadCores.confine(argv...)
 }
 
 // timeToConnect returns how long the generators get to start, and to open their first connections. Those grow with the
@@ -156,17 +195,25 @@ func timeout(pace float64) time.Duration {
 	return 5 * time.Second
 }
 
-// cpuTimes returns the user and system time of those processes that still exist.
-func cpuTimes(pids map[int]string) map[int]time.Duration {
-	times := map[int]time.Duration{}
+// resources are what a process has used.
+type resources struct {
+	cpu      time.Duration // user and system time so far
+	resident int           // bytes now
+	written  int64         // bytes sent to disks so far
+}
+
+// usage returns the resources of those processes that still exist.
+func usage(pids map[int]string) map[int]resources {
+	used := map[int]resources{}
 	for pid := range pids {
 		if process, err := procfs.NewProc(pid); err == nil {
 			if stat, err := process.Stat(); err == nil {
-				times[pid] = time.Duration(stat.CPUTime() * float64(time.Second))
+				io, _ := process.IO() // Some kernels do not count it.
+				used[pid] = resources{time.Duration(stat.CPUTime() * float64(time.Second)), stat.ResidentMemory(), int64(io.WriteBytes)}
 			}
 		}
 	}
-	return times
+	return used
 }
 
 // Of returns the trial with another group in the place of Ordinary.
@@ -273,16 +320,36 @@ func (t *Trial) Cores() (cores float64) {
 // Cost returns the microseconds of CPU that the given roles, or all of them, used for each answer.
 // Answers that came after the measured period are left out, as is the CPU that made them.
 func (t *Trial) Cost(roles ...string) (us float64) {
-	var completed int64
-	for _, group := range t.Groups {
-		completed += group.Completed
-	}
 	for role, used := range t.CPU {
 		if len(roles) == 0 || slices.Contains(roles, role) {
-			us += 1e6 * used.Seconds() / float64(max(completed, 1))
+			us += 1e6 * used.Seconds() / float64(max(t.completed(), 1))
 		}
 	}
 	return us
+}
+
+// completed returns how many answers ended in the measured period.
+func (t *Trial) completed() (n int64) {
+	for _, group := range t.Groups {
+		n += group.Completed
+	}
+	return n
+}
+
+// TokenCost is Cost for each token of an answer.
+func (t *Trial) TokenCost(roles ...string) float64 { return t.Cost(roles...) / t.meanAnswer() }
+
+// meanAnswer returns the mean tokens of an answer. An interrupted trial has seen the end of too few long answers, so
+// it goes by the workload's mean.
+func (t *Trial) meanAnswer() float64 {
+	var tokens int64
+	for _, group := range t.Groups {
+		tokens += group.Tokens
+	}
+	if t.Plan.Interrupt || tokens == 0 {
+		return load.MeanAnswer(t.Plan.Agents + t.Plan.Huge)
+	}
+	return float64(tokens) / float64(t.Counts().Answered)
 }
 
 // ServerCost is the Cost of every role but the load generators.

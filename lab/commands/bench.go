@@ -1,16 +1,20 @@
 package commands
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/cli"
 	"github.com/tapseal/tapseal/lab/bench"
+	"github.com/tapseal/tapseal/lab/bench/distance"
 	"github.com/tapseal/tapseal/lab/bench/llama"
 	"github.com/tapseal/tapseal/lab/noise"
 )
@@ -20,32 +24,91 @@ import (
 type benchCmd struct {
 	Pace      []float64     `help:"Measure with each stream held to this many tokens a second. 0 is flat out. The default is 0,50."`
 	Rate      []float64     `help:"Compare audited and bare servers at this many requests a second, and report CPU. Give one rate for each pace. The default is to find the highest rate."`
+	Idle      bool          `help:"Send nothing, and report the cores that the audit keeps busy."`
+	Overload  bool          `help:"Afterwards send twice the rate, and report how long answers and refusals take."`
 	Duration  time.Duration `default:"20s" help:"Length of the reported trial. By default it spans two draws. The trials that search for the highest rate are a third as long."`
 	Interrupt bool          `help:"End a paced trial without waiting for the streams that are still open, which can take over a minute."`
-	Taps      int           `default:"8" help:"Number of links."`
+	Taps      *int          `help:"Number of links. The default is 8."`
+	ReadTime  time.Duration `help:"Have the stand-in take this long to read a long prompt, such as an agent's, as a real engine does. It uses no processor meanwhile."`
+	Seed      uint64        `help:"Chooses the requests. Each run has its own, which are the same for every build."`
+	HTTP2     bool          `name:"http2" help:"Have the clients speak HTTP/2."`
+	Sealed    bool          `help:"Also keep every exchange, and look up whether its receipt is sealed. That doubles the generators' work, and takes about 50 KB of disk for each chat."`
 	Load      []string      `sep:"none" placeholder:"FLAG" help:"Give a flag to \"tapseal load\", as in --load=--prompt-scale=2."`
-	Binary    []string      `help:"Measure this build of tapseal. Repeat it to measure several in turn. The default is this one." type:"existingfile"`
-	Generator string        `help:"Send all load with this build, which must be able to read every build's accord and receipts. By default each build sends its own." type:"existingfile"`
-	Runs      int           `default:"1" help:"Measure each build this many times, with new clusters each time."`
-	Noise     float64       `placeholder:"SHARE" help:"Take this share of every core's time away in slices of about 3 ms, as a busy hypervisor does. Needs root."`
-	NoiseSeed uint64        `default:"1" help:"Fixes when those slices come."`
-	Dir       string        `help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
 	Up        []string      `arg:"" optional:"" help:"Further flags for \"tapseal up\", after --."`
 
-	Proxy string `placeholder:"nginx|smg" help:"Measure this program in front of the bare server, and no audit."`
+	Binary       []string `group:"What to compare" help:"Measure this build of tapseal. Repeat it to measure several in turn. The default is this one." type:"existingfile"`
+	Generator    string   `group:"What to compare" xor:"generator" help:"Send all load with this build, which must be able to read every build's accord and receipts. The default is this one." type:"existingfile"`
+	OwnGenerator bool     `group:"What to compare" xor:"generator" help:"Have each build send its own load."`
+	Runs         int      `group:"What to compare" default:"1" help:"Measure each build this many times, with new clusters each time."`
+	Peers        []string `group:"What to compare" placeholder:"PROXY" help:"In each run, also measure these programs in front of the first build's bare server, or \"none\". The default is nginx and haproxy, where they are installed."`
+	Proxy        string   `group:"What to compare" placeholder:"nginx|haproxy|smg" help:"Measure this program in front of the bare server, and no audit."`
+
+	Pin       string  `group:"The machine" placeholder:"CORES" help:"Keep the servers on these cores, as in 0-11, and the generators on the others. Needs taskset."`
+	Noise     float64 `group:"The machine" placeholder:"SHARE" help:"Take this share of every core's time away in slices of about 3 ms, as a busy hypervisor does. Needs root."`
+	NoiseSeed uint64  `group:"The machine" default:"1" help:"Fixes when those slices come."`
+	Dir       string  `group:"The machine" help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
+
+	distanceFlags `group:"Across a network"`
 	agentFlags
 }
 
-// defaultPaces are flat out, and the tokens a second of a real model.
-var defaultPaces = []float64{0, 50}
+// realPace is the tokens a second of a real model.
+const realPace = 50
+
+// defaultPaces are flat out, and a real model's.
+var defaultPaces = []float64{0, realPace}
+
+// A benchRun is one run of one build.
+type benchRun struct {
+	setup      bench.Setup
+	pace, rate float64 // With a rate of 0, it searches for the highest.
+	seed       uint64
+	peers      []string
+}
 
 func (c *benchCmd) Run(ctx context.Context) error {
-	if c.Runs < 1 {
-		return errors.New("--runs must be at least 1")
+	if err := c.resolve(); err != nil {
+		return err
+	}
+	setup, err := c.setup()
+	if err != nil {
+		return err
+	}
+	var summary bench.Summary
+	defer func() { fmt.Print(&summary) }() // after an error too, since the earlier runs still count
+	for i, pace := range c.Pace {
+		for number := range uint64(c.Runs) {
+			// Each trial takes the next seed, and no search has as many trials as lie between two runs' seeds.
+			run := benchRun{setup: setup, pace: pace, rate: c.Rate[i], seed: c.Seed<<20 + number<<10, peers: c.Peers}
+			for _, run.setup.Binary = range c.Binary {
+				if err := c.measure(ctx, run, &summary); err != nil {
+					return benchError(err)
+				}
+				run.peers = nil
+			}
+		}
+	}
+	return nil
+}
+
+// resolve checks the flags, and fills in the defaults that depend on other flags.
+func (c *benchCmd) resolve() error {
+	switch {
+	case c.Runs < 1 || c.Duration <= 0:
+		return errors.New("--runs and --duration must be more than 0")
+	case slices.ContainsFunc(slices.Concat(c.Rate, c.Pace), func(n float64) bool { return !(n >= 0) }):
+		return errors.New("a rate or a pace cannot be negative")
+	case c.Idle && (c.Rate != nil || c.Overload):
+		return errors.New("--idle sends nothing, so leave out --rate and --overload")
+	case c.Overload && c.Proxy != "":
+		return errors.New("--overload is for the audit, so leave out --proxy")
+	}
+	if err := c.resolveDistance(); err != nil {
+		return err
 	}
 	if c.Pace == nil {
 		c.Pace = defaultPaces
-		if len(c.Rate) == 1 { // no one rate suits both paces
+		if len(c.Rate) == 1 || c.Idle { // no one rate suits both paces
 			c.Pace = defaultPaces[:1]
 		}
 	}
@@ -55,56 +118,125 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	if len(c.Rate) != len(c.Pace) {
 		return errors.New("give one rate for each pace, as in --pace 0,50 --rate 20000,2000")
 	}
+	if c.HTTP2 {
+		c.Load = append(c.Load, "--http2")
+	}
+
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
 	if c.Binary == nil {
-		self, err := os.Executable()
-		if err != nil {
-			return err
-		}
 		c.Binary = []string{self}
 	}
-	for i, pace := range c.Pace {
-		summaries := make([]string, len(c.Binary))
-		for range c.Runs {
-			for j, binary := range c.Binary {
-				comparison, err := c.measure(ctx, binary, pace, c.Rate[i])
-				if err != nil {
-					return benchError(err)
-				}
-				summaries[j] += fmt.Sprintln(" ", comparison)
-			}
-		}
-		if c.Runs*len(c.Binary) > 1 {
-			for j, binary := range c.Binary {
-				fmt.Printf("== every run of %s\n%s", binary, summaries[j])
-			}
-		}
+	if c.Generator == "" && !c.OwnGenerator {
+		c.Generator = self
 	}
-	return nil
+	if c.Peers == nil && c.Proxy == "" && !c.Idle {
+		c.Peers = bench.InstalledPeers()
+	}
+	c.Peers = slices.DeleteFunc(c.Peers, func(name string) bool { return name == "none" })
+	for _, name := range c.Peers {
+		err = errors.Join(err, bench.CheckProxy(name))
+	}
+	return err
 }
 
-// measure reports on one build at one pace. With a rate of 0, it searches for the highest.
-func (c *benchCmd) measure(ctx context.Context, binary string, pace, rate float64) (*bench.Comparison, error) {
-	speed := "flat out"
-	if pace > 0 {
-		speed = fmt.Sprintf("at %v tokens a second", pace)
-	}
-	fmt.Printf("== %s: %d HTTPS links, %s\n", binary, c.Taps, speed)
+// setup returns what the clusters of all builds have in common.
+func (c *benchCmd) setup() (s bench.Setup, err error) {
+	s = bench.Setup{Generator: c.Generator, Dir: c.Dir, Proxy: c.Proxy}
 	// These are spelled out because older builds have other defaults.
-	flags := append([]string{"--https", "--replicas=4", "--epoch=10s", "--samples=200", fmt.Sprint("--taps=", c.Taps)}, c.Up...)
-	setup := bench.Setup{Binary: binary, Generator: c.Generator, Dir: c.Dir, Flags: flags, Proxy: c.Proxy}
+	s.Flags = []string{"--https", "--replicas=4", "--epoch=10s"}
+	if c.Distance {
+		s.Flags = append(s.Flags, distance.UpFlags...)
+	} else {
+		s.Flags = append(s.Flags, fmt.Sprint("--taps=", *cmp.Or(c.Taps, new(8))))
+	}
+	if c.ReadTime > 0 { // taps too, because a bare server runs in a tap's process
+		flag := fmt.Sprint("--stand-in-read-time=", c.ReadTime)
+		s.Flags = append(s.Flags, "--node-flag=gateway="+flag, "--node-flag=tap="+flag)
+	}
+	s.Flags = bench.WithHourlySamples(append(s.Flags, c.Up...))
+
+	allowed, err := bench.AllowedCores()
+	if err != nil {
+		return s, err
+	}
+	chosen := allowed
+	if c.Pin != "" {
+		if chosen, err = allowed.Select(c.Pin); err != nil {
+			return s, fmt.Errorf("--pin: %w", err)
+		}
+	}
+	if c.Distance {
+		c.placeDistant(&s, chosen)
+	} else if c.Pin != "" {
+		s.ServerCores, s.LoadCores = chosen, allowed.Without(chosen)
+		if len(s.LoadCores) == 0 {
+			return s, errors.New("--pin must leave a core for the generators")
+		}
+	}
+	return s, nil
+}
+
+// measure adds a run of one build to the summary, and one of each peer.
+func (c *benchCmd) measure(ctx context.Context, run benchRun, summary *bench.Summary) error {
+	setup, pace, rate := run.setup, run.pace, run.rate
+	fmt.Printf("== %s up --pace=%v %s\n", setup.Binary, pace, strings.Join(setup.Flags, " "))
 	b, err := bench.New(ctx, setup, pace, c.Duration, os.Stdout)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer b.Close()
-	b.Interrupt, b.LoadFlags, b.Mix = c.Interrupt, c.Load, bench.Mix(c.agentFlags)
+	b.Interrupt, b.LoadFlags, b.Mix, b.History = c.Interrupt, c.Load, bench.Mix(c.agentFlags), c.Sealed
+	b.Seed = run.seed
 	if c.Noise != 0 {
 		if b.Host.Noise, err = noise.Start(c.Noise, c.NoiseSeed); err != nil {
-			return nil, err
+			return err
 		}
 		defer b.Host.Noise.Stop()
 	}
-	return b.Report(ctx, rate)
+
+	var found *bench.Comparison
+	if c.Idle {
+		found, err = b.Idle(ctx)
+	} else {
+		found, err = b.Report(ctx, rate)
+	}
+	if err != nil {
+		return err
+	}
+	label := fmt.Sprint(distanceLabel(setup), " pace=", pace)
+	if distinct := slices.Compact(slices.Sorted(slices.Values(c.Pace))); len(distinct) < len(c.Pace) {
+		label = fmt.Sprint(label, " asked=", rate)
+	}
+	for _, name := range run.peers {
+		peer, err := b.Peer(ctx, name, found)
+		if err != nil {
+			return err
+		}
+		summary.Add("peer="+name+label, peer.Figures())
+	}
+	figures, subject := found.Figures(), "build="+shortPath(setup.Binary)
+	if c.Proxy != "" {
+		subject += " proxy=" + c.Proxy
+	}
+	if c.Overload { // last, since it leaves the machine with a backlog
+		var more bench.Figures
+		more, err = b.Overload(ctx, found.Audited.Plan.Rate)
+		figures = append(figures, more...)
+	}
+	summary.Add(subject+label, figures)
+	return err
+}
+
+// shortPath returns a path from the current folder, if that is the shorter.
+func shortPath(path string) string {
+	here, _ := os.Getwd() // Without it, Rel fails.
+	if relative, err := filepath.Rel(here, path); err == nil && len(relative) < len(path) {
+		return relative
+	}
+	return path
 }
 
 func benchError(err error) error {
