@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
@@ -69,6 +70,9 @@ func (f lossFlags) accord() (*wire.Accord, error) {
 }
 
 func (f lossFlags) identify(a *wire.Accord, name string) (*node.Self, error) {
+	if err := a.Own().CheckSpokenBy(build.This, wire.Office); err != nil {
+		return nil, err
+	}
 	return process.Identify(a, site.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
 }
 

@@ -9,6 +9,7 @@
 package harness
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -32,7 +33,7 @@ type Cluster struct {
 	Dir     string
 	Links   []string // Links[N] is the URL of tap-N
 	Console string
-	Program string // runs its commands, if that is not Binary
+	Program string // runs its commands and "up", if that is not Binary
 
 	t       testing.TB
 	up      *cluster.Process
@@ -79,7 +80,7 @@ func (c *Cluster) Up(flags ...string) {
 func (c *Cluster) Launch(flags ...string) {
 	c.t.Helper()
 	c.check(os.RemoveAll(filepath.Join(c.Dir, "cluster.json")))
-	argv := []string{Binary(c.t), "up", "--dir", c.Dir, "--no-restart"}
+	argv := []string{cmp.Or(c.Program, Binary(c.t)), "up", "--dir", c.Dir, "--no-restart"}
 	if _, err := os.Stat(site.Dir(c.Dir).Accord()); err != nil {
 		argv = append(argv, "--taps=1", "--epoch=1s", "--samples=20")
 	}

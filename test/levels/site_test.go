@@ -1,12 +1,14 @@
 package levels
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -39,14 +41,27 @@ type upgrading struct {
 	failpoints string
 }
 
-func start(t *testing.T, flags ...string) *upgrading {
-	c := &upgrading{t: t, this: harness.Binary(t), next: filepath.Join(t.TempDir(), "tapseal"), runs: map[string]string{}, failpoints: t.TempDir()}
-	out, err := exec.Command("go", "build", "-C", checkout.Path("."), "-tags=nextlevel,faults", "-o", c.next, "./cmd/tapseal").CombinedOutput()
+// start runs a cluster on the first of two programs.
+func start(t *testing.T, this, next string, flags ...string) *upgrading {
+	c := &upgrading{Cluster: harness.New(t), t: t, this: this, next: next, runs: map[string]string{}, failpoints: t.TempDir()}
+	c.Program = this
+	c.Up(append(flags, "--taps=2", "--node-flag=tap=--linger=1s")...)
+	return c
+}
+
+// nextLevel builds this source with the tag nextlevel.
+func nextLevel(t *testing.T) string {
+	program := filepath.Join(t.TempDir(), "tapseal")
+	out, err := exec.Command("go", "build", "-C", checkout.Path("."), "-tags=nextlevel,faults", "-o", program, "./cmd/tapseal").CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	c.Cluster = harness.Start(t, append(flags, "--taps=2", "--node-flag=tap=--linger=1s")...)
-	return c
+	return program
+}
+
+// buildOf returns what a program says of itself.
+func (c *upgrading) buildOf(program string) build.Info {
+	return harness.Lines[build.Info](c.t, harness.RunProgram(c.t, program, "version", "--json").Stdout)[0]
 }
 
 // launch starts a node that has stopped, on its own folder.
@@ -70,11 +85,7 @@ func (c *upgrading) install(program string, names ...string) {
 // crash kills a node, and starts it again with the program that it had.
 func (c *upgrading) crash(name string) {
 	c.Kill(name)
-	program, restarted := c.runs[name]
-	if !restarted {
-		program = c.this
-	}
-	c.launch(name, program)
+	c.launch(name, cmp.Or(c.runs[name], c.this))
 	c.WaitReady(name)
 }
 
@@ -89,14 +100,15 @@ func (c *upgrading) desk(keys ...string) string {
 	return string(to)
 }
 
-// propose has the operator, with only its own keys and the later release, ask for level 2. It returns the proposal's file.
+// propose has the operator, with only its own keys and the later release, ask for that release's own level. It returns the proposal's file.
 func (c *upgrading) propose(flags ...string) (string, harness.Result) {
 	desk := c.desk("operator", "gateway-0")
 	terms, proposal := filepath.Join(desk, "terms.toml"), filepath.Join(desk, "proposal")
 	if got := harness.RunProgram(c.t, c.next, "accord", "terms", "--dir", desk, "--out", terms); got.Exit != 0 {
 		c.t.Fatalf("%+v", got)
 	}
-	must(0, os.WriteFile(terms, []byte(strings.Replace(string(must(os.ReadFile(terms))), "\nlevel = 1\n", "\nlevel = 2\n", 1)), 0o600))
+	raised := fmt.Append(nil, "level = ", slices.Max(c.buildOf(c.next).Levels))
+	must(0, os.WriteFile(terms, regexp.MustCompile(`(?m)^level = \d+$`).ReplaceAll(must(os.ReadFile(terms)), raised), 0o600))
 	return proposal, harness.RunProgram(c.t, c.next, append([]string{"accord", "propose", "--dir", desk, terms, "--in=6s", "--out", proposal}, flags...)...)
 }
 
@@ -116,7 +128,7 @@ func (c *upgrading) wantRefusal(got harness.Result, names ...string) {
 	}
 }
 
-// wantBuilds fails the test unless status gives each node the levels of the program that it runs.
+// wantBuilds fails the test unless status gives each node the build of the program that it runs.
 func (c *upgrading) wantBuilds() {
 	c.t.Helper()
 	type line struct {
@@ -124,10 +136,11 @@ func (c *upgrading) wantBuilds() {
 		build.Info
 	}
 	lines := harness.Lines[line](c.t, c.Run("status", "--json").Stdout)
+	builds := map[string]string{c.this: c.buildOf(c.this).String(), c.next: c.buildOf(c.next).String()}
 	for _, n := range c.Nodes("tap", "gateway", "vault", "replica", "office", "checker") {
-		want := map[bool]string{false: "1", true: "1,2"}[c.runs[n.Name] == c.next]
-		if !slices.ContainsFunc(lines, func(l line) bool { return l.Name == n.Name && l.Version == build.Release && l.Levels.String() == want }) {
-			c.t.Errorf("status should give %s the levels %s: %+v", n.Name, want, lines)
+		want := builds[cmp.Or(c.runs[n.Name], c.this)]
+		if !slices.ContainsFunc(lines, func(l line) bool { return l.Name == n.Name && l.Info.String() == want }) {
+			c.t.Errorf("status should give %s the build %s: %+v", n.Name, want, lines)
 		}
 	}
 }

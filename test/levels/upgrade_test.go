@@ -1,6 +1,9 @@
 package levels
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,24 +16,82 @@ import (
 
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 var firstSeed = flag.Uint64("seed", 0, "The seed of the first order of the parties (default: a new one).")
 
-func TestPartiesUpgradeInAnyOrderGoBackAndRaiseTheLevelWithNoFailedRequest(t *testing.T) {
-	seed := *firstSeed
-	if seed == 0 {
-		seed = 1 + rand.Uint64N(1e6)
-	}
+// inSomeOrders runs a test once, or three times among the long tests, each with a seed of its own.
+func inSomeOrders(t *testing.T, test func(*testing.T, *rand.Rand)) {
+	seed := cmp.Or(*firstSeed, 1+rand.Uint64N(1e6))
 	for i := range longtest.Pick[uint64](1, 3) {
-		t.Run(fmt.Sprint("seed ", seed+i), func(t *testing.T) { upgradeInSomeOrder(t, rand.New(rand.NewPCG(seed+i, 0))) })
+		t.Run(fmt.Sprint("seed ", seed+i), func(t *testing.T) { test(t, rand.New(rand.NewPCG(seed+i, 0))) })
 	}
 }
 
-// inSomeOrder returns all the nodes, party by party.
-func (c *upgrading) inSomeOrder(random *rand.Rand) []string {
+var underLoad = []string{"--vaults=5", "--pace=100", "--epoch=2s"}
+
+func TestPartiesUpgradeInAnyOrderGoBackAndRaiseTheLevelWithNoFailedRequest(t *testing.T) {
+	this, next := harness.Binary(t), nextLevel(t)
+	inSomeOrders(t, func(t *testing.T, random *rand.Rand) {
+		c := start(t, this, next, underLoad...)
+		stop := c.startLoad()
+		lateTap, lateChecker := fmt.Sprint("tap-", random.IntN(2)), fmt.Sprint("checker-", random.IntN(3))
+		c.stage(random, "upgraded", next, lateTap, lateChecker)
+		_, got := c.propose()
+		c.wantRefusal(got, lateChecker)
+		c.install(next, lateTap, lateChecker)
+
+		c.stage(random, "rolled back", this)
+		if c.hasFile("office-0", "accepted-text.state") || c.hasFile("replica-0", "format-7") || c.hasSeenNewCall() {
+			t.Error("the later release used level 2 before it was raised")
+		}
+		c.stage(random, "upgraded again", next, lateTap)
+
+		// The level rises with one tap still on the earlier release, and the office dies halfway through converting its file.
+		must(0, os.WriteFile(filepath.Join(c.failpoints, "convert"), nil, 0o600))
+		c.raise()
+		c.crash(someReplica(random))
+		harness.Eventually(t, "the office to convert its file", func() bool {
+			return len(must(filepath.Glob(filepath.Join(c.failpoints, "convert.*")))) > 0
+		})
+		if !c.hasFile("office-0", "accepted.state") || !c.hasFile("office-0", "accepted-text.state") {
+			t.Error("the office is not halfway")
+		}
+		c.crash("office-0")
+		c.crash(someReplica(random))
+		c.install(this, lateTap) // It can restart on the earlier release, too.
+		c.WaitClosed(len(c.Epochs()) + 1)
+		c.wantNoHarm(stop())
+		c.wantLevelTwoInUse()
+	})
+}
+
+func TestTheLastReleaseUpgradesToThisSourceAndGoesBack(t *testing.T) {
+	last := os.Getenv("TAPSEAL_UPGRADE_FROM")
+	if last == "" {
+		t.Skip("set TAPSEAL_UPGRADE_FROM to the last release's tapseal, which must be 0.2.0 or later")
+	}
+	inSomeOrders(t, func(t *testing.T, random *rand.Rand) {
+		c := start(t, last, harness.Binary(t), underLoad...)
+		stop := c.startLoad()
+		c.stage(random, "upgraded", c.next)
+		c.stage(random, "rolled back", c.this)
+		c.stage(random, "upgraded again", c.next)
+		if !c.buildOf(c.this).Levels.Has(slices.Max(c.buildOf(c.next).Levels)) {
+			c.raise()
+			c.WaitClosed(len(c.Epochs()) + 8)
+		}
+		c.wantNoHarm(stop())
+	})
+}
+
+func someReplica(random *rand.Rand) string { return fmt.Sprint("replica-", random.IntN(4)) }
+
+// stage installs a program party by party, in a new order. A replica is killed somewhere in the middle.
+func (c *upgrading) stage(random *rand.Rand, what, program string, except ...string) {
 	var operator []string
 	for _, n := range c.Nodes("gateway", "vault") {
 		operator = append(operator, n.Name)
@@ -43,92 +104,64 @@ func (c *upgrading) inSomeOrder(random *rand.Rand) []string {
 		parties = append(parties, []string{fmt.Sprint("checker-", i), fmt.Sprint("replayer-", i)})
 	}
 	random.Shuffle(len(parties), func(i, j int) { parties[i], parties[j] = parties[j], parties[i] })
-	return slices.Concat(parties...)
+	names := slices.DeleteFunc(slices.Concat(parties...), func(name string) bool { return slices.Contains(except, name) })
+	middle, killed, began := 1+random.IntN(len(names)-1), someReplica(random), time.Now()
+	c.install(program, names[:middle]...)
+	c.crash(killed)
+	c.install(program, names[middle:]...)
+	c.wantBuilds()
+	c.t.Logf("%s in %.0f s: %v, a crash of %s, %v", what, time.Since(began).Seconds(), names[:middle], killed, names[middle:])
 }
 
-func upgradeInSomeOrder(t *testing.T, random *rand.Rand) {
-	c := start(t, "--vaults=5", "--pace=100", "--epoch=2s")
-	stop, began := c.startLoad(), time.Now()
-	someReplica := func() string { return fmt.Sprint("replica-", random.IntN(4)) }
-	// A stage takes the parties in a new order. A replica is killed somewhere in the middle.
-	stage := func(what, program string, except ...string) {
-		names := slices.DeleteFunc(c.inSomeOrder(random), func(name string) bool { return slices.Contains(except, name) })
-		middle := 1 + random.IntN(len(names)-1)
-		c.install(program, names[:middle]...)
-		killed := someReplica()
-		c.crash(killed)
-		c.install(program, names[middle:]...)
-		c.wantBuilds()
-		t.Logf("after %.0f s, %s: %v, a crash of %s, %v", time.Since(began).Seconds(), what, names[:middle], killed, names[middle:])
-	}
-	lateTap, lateChecker := fmt.Sprint("tap-", random.IntN(2)), fmt.Sprint("checker-", random.IntN(3))
-
-	stage("upgraded", c.next, lateTap, lateChecker)
-	_, got := c.propose()
-	c.wantRefusal(got, lateChecker)
-	c.install(c.next, lateTap, lateChecker)
-	stage("rolled back", c.this)
-	c.Epochs() // The earlier release's commands still read all that the later one's nodes have signed.
-	if c.hasFile("office-0", "accepted-text.state") || c.hasFile("replica-0", "format-7") || c.hasLogged("replica-0", newCall) {
-		t.Error("the later release used level 2 before it was raised")
-	}
-	stage("upgraded again", c.next, lateTap)
-
-	// The level rises with one tap still on the earlier release, and the office dies halfway through converting its file.
-	must(0, os.WriteFile(filepath.Join(c.failpoints, "convert"), nil, 0o600))
+// raise has the parties agree on the later release's level, and use its commands from then on.
+func (c *upgrading) raise() {
 	proposal, got := c.propose()
 	if got.Exit == 0 {
 		got = c.enact(proposal)
 	}
 	if got.Exit != 0 {
-		t.Fatalf("the level was not raised: %+v", got)
+		c.t.Fatalf("the level was not raised: %+v", got)
 	}
 	c.Program = c.next
-	c.crash(someReplica())
-	harness.Eventually(t, "the office to convert its file", func() bool {
-		return len(must(filepath.Glob(filepath.Join(c.failpoints, "convert.*")))) > 0
-	})
-	if !c.hasFile("office-0", "accepted.state") || !c.hasFile("office-0", "accepted-text.state") {
-		t.Error("the office is not halfway")
-	}
-	c.crash("office-0")
-	c.crash(someReplica())
-	c.install(c.this, lateTap) // It can restart on the earlier release, too.
-	c.Settle()
-	c.install(c.next, lateTap)
-	t.Logf("after %.0f s, the level is raised", time.Since(began).Seconds())
+}
 
-	answers := stop()
+// wantNoHarm checks the audit, and has the earlier release's command verify each answer's receipt.
+func (c *upgrading) wantNoHarm(answers []harness.Answer) {
 	sum := c.WantClean()
-	t.Logf("%d answers, %d challenges in %d epochs", len(answers), sum.Challenges, sum.Epoch)
+	c.t.Logf("%d answers, %d challenges in %d epochs", len(answers), sum.Challenges, sum.Epoch)
 	for _, finding := range c.Findings() {
 		if finding.Kind != "outage" || !strings.HasPrefix(finding.Subject, "tap-") {
-			t.Errorf("finding: %v", finding)
+			c.t.Errorf("finding: %v", finding)
 		}
 	}
 	if coverage := c.Standing().Claims.Coverage; coverage.State != "holds" {
-		t.Errorf("coverage is %s: %s", coverage.State, coverage.Because)
+		c.t.Errorf("coverage is %s: %s", coverage.State, coverage.Because)
 	}
-	c.wantLevelTwoInUse(sum.Epoch)
 	c.Program = c.this
 	c.WantSealed(answers...)
+	c.Program = c.next
 }
 
-const newCall = "the call of level 2"
+func (c *upgrading) hasSeenNewCall() bool {
+	return slices.ContainsFunc(c.Nodes("replica"), func(n cluster.Node) bool { return c.hasLogged(n.Name, "the call of level 2") })
+}
 
-// wantLevelTwoInUse checks that each of the three changes is in use by a closed epoch, and that evidence of both levels verifies.
-func (c *upgrading) wantLevelTwoInUse(closed int) {
-	if !slices.ContainsFunc([]string{"replica-0", "replica-1", "replica-2", "replica-3"}, func(name string) bool { return c.hasLogged(name, newCall) }) {
+// wantLevelTwoInUse checks that each of the three changes is in use, and that evidence of both levels verifies.
+func (c *upgrading) wantLevelTwoInUse() {
+	if !c.hasSeenNewCall() {
 		c.t.Error("no checker made the new call")
 	}
 	if c.hasFile("office-0", "accepted.state") {
 		c.t.Error("the office's file was not converted")
 	}
 	c.Must("accord", "fetch")
-	epochs := slices.DeleteFunc(c.Epochs()[:closed], func(e harness.Epoch) bool { return e.Challenges == 0 })
+	epochs := slices.DeleteFunc(c.Epochs(), func(e harness.Epoch) bool { return e.State != "closed" || e.Challenges == 0 })
 	for _, e := range []harness.Epoch{epochs[0], epochs[len(epochs)-1]} {
 		bundle := filepath.Join(c.t.TempDir(), "bundle")
 		c.Must("export", "--epoch", fmt.Sprint(e.Epoch), "--out", bundle)
+		if named := bytes.Contains(must(os.ReadFile(bundle)), binary.BigEndian.AppendUint64(nil, 1<<63|uint64(e.Epoch))); named != (e != epochs[0]) {
+			c.t.Errorf("the votes of epoch %d have the new form: %t", e.Epoch, named)
+		}
 		verify := []string{"verify", "--accord", site.Dir(c.Dir).Accord(), bundle}
 		if got := harness.RunProgram(c.t, c.next, verify...); got.Exit != 0 {
 			c.t.Errorf("epoch %d: %+v", e.Epoch, got)
@@ -144,7 +177,7 @@ const installAdvice = "the accord has level 2, and release 0.2.0 speaks only 1"
 
 func TestNodesThatCannotFollowAreNamedAndStopIfTheLevelIsRaisedAnyway(t *testing.T) {
 	longtest.Only(t)
-	c := start(t, "--vaults=5")
+	c := start(t, harness.Binary(t), nextLevel(t), "--vaults=5")
 	late := []string{"vault-1", "replica-2", "checker-1", "replayer-2", "office-0", "tap-1"}
 	for _, n := range c.Nodes() {
 		if !slices.Contains(late, n.Name) {
@@ -172,7 +205,7 @@ func TestNodesThatCannotFollowAreNamedAndStopIfTheLevelIsRaisedAnyway(t *testing
 	}
 	c.Program = c.next
 	c.WaitReady(late...)
-	harness.Eventually(t, "level 2", func() bool { return c.Metric("checker-1", "tapseal_level") == 2 })
+	harness.Eventually(t, "level 2", func() bool { return c.Metric("checker-1", "level") == 2 })
 	answers := c.Chat(20)
 	c.WantClean()
 	c.WantSealed(answers...)

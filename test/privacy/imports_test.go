@@ -32,7 +32,7 @@ func within(name string, trees ...string) bool {
 // allowed, so that a new package is refused until somebody has thought about it.
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
-		"evidence", "standing", "core/wire", "core/canon", "core/config", "core/monitor", "core/nonblock", "core/parallel", "core/quorum", "internal/accord", "core/node", "internal/ledger",
+		"evidence", "standing", "core/wire", "core/build", "core/canon", "core/config", "core/monitor", "core/nonblock", "core/parallel", "core/quorum", "internal/accord", "core/node", "internal/ledger",
 		"internal/disk", "internal/chapter", "internal/nodedisk", "internal/intake",
 		"core/failpoint", "core/merkle", "core/rpc", "core/sleep",
 		"core/proto/lanepb", "proto/ballotpb", "proto/tickpb", "core/proto/replicapb",
@@ -50,7 +50,7 @@ func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.
 	if slices.Contains(dependencies(t, "cmd/..."), "test/support/sim") {
 		t.Error("a program links the tests' simulated network")
 	}
-	if got := dependencies(t, "standing"); !slices.Equal(got, []string{"core/canon", "core/wire", "evidence", "standing"}) {
+	if got := dependencies(t, "standing"); !slices.Equal(got, []string{"core/build", "core/canon", "core/wire", "evidence", "standing"}) {
 		t.Errorf("the evidence and the standing are built from %v", got)
 	}
 }
@@ -101,7 +101,7 @@ func TestOnlyAReleaseOfTheCommandLeavesOutTheLab(t *testing.T) {
 func TestTheReceiptPackageLinksNoServerAndNoMetricsOrRPCLibrary(t *testing.T) {
 	allowed := []string{
 		module + "receipt", module + "evidence",
-		module + "core/canon", module + "core/link", module + "core/openai", module + "core/sleep", module + "core/wire",
+		module + "core/build", module + "core/canon", module + "core/link", module + "core/openai", module + "core/sleep", module + "core/wire",
 		module + "core/threads",
 		"filippo.io/edwards25519", "filippo.io/mostly-harmless/vrf-r255", "github.com/gtank/ristretto255",
 		"github.com/go-json-experiment/json", "golang.org/x/mod/sumdb", "golang.org/x/sys",

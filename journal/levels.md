@@ -1,0 +1,41 @@
+# Levels: upgrading one party at a time
+
+**The problem.** Every upgrade so far stopped the site, needed nine parties at one instant, and could not be undone. A trial that went node by node, with one checker late, failed 879 of 1,214 requests.
+[The first design](upgrades.md) let a build state a range of protocol versions, but nothing said *when* a node should begin to use the newer one. So each began at its own start: it made calls that others lacked, signed formats that they could not read, and converted its folder.
+
+**The choice.** The accord says when. It has a level, which an amendment raises from an epoch. CockroachDB's cluster version and etcd's work like that. The level replaced both the protocol version and the data format's number.
+
+## Decisions
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| Who says which level is in use? | Each pair of nodes negotiates; the replicas raise it once all have reported; **an amendment** | Negotiation cannot cover a signed or stored format, whose readers come later. An automatic rise takes away the way back. Amendments exist, have an epoch, and already travel ahead of every message. |
+| How is it encoded? | A new field; **an optional key, absent at level 1** | A field would change every accord's identity. All three packages skip optional keys. |
+| How does a lagging tap know that it may go on? | A table in the code, from each level to its tap level; **a second term** | The old tap has the old table. |
+| When does an earlier build stop? | At the amendment's epoch; **when it hears of the amendment** | A message of the new level can reach a node before the seal does, but never before the amendment. It costs a forced raise its period of grace. |
+| When is a folder marked? | At a start; at the first conversion; **before the amendment is adopted** | Our first plan was the second. But a new signed format is a stored one too, since replicas save votes and offices cache them, with no conversion at all. |
+| Who converts? | A central pass at the next start; a central pass while the role runs; **each store, at its next write** | The first might wait for months. The second needs a lock on every store. |
+| How does the operator learn of a late checker? | Only `enact` checks; a tap asks when the operator does; **the replicas add a bit for each node to their status** | The first finds out after the proposal has been sent round. The second lets the operator make a tap send, which is a way to signal. The bits cost no new call. |
+| Where does a tap state its build? | In its certificate alone; **also in its claim to a lane** | The office never connects to a tap, and a replica's memory of a connection ends with its process. A claim is signed and kept, and each carries the date of the one before. |
+| Which level has a new accord? | The newest that its maker speaks; **the oldest** | A party with the release before can then take part. |
+
+`tap_level` is left out of files while it is 1, so that a search for `level = 1` finds one line.
+
+## Holding formats fixed
+
+| Option | For and against |
+|---|---|
+| Vectors of bytes | We have those, for what outsiders verify. They miss whatever nobody thought to add, and that is the case that matters. |
+| Filling each type by reflection, and encoding it | Encoders have conditions that arbitrary values break, and the stores do not use one interface. Not built. |
+| A hash of each file that encodes | Every comment would trip it. |
+| **A fingerprint of each piece of code that encodes** | Chosen. It finds new formats by itself: about 800 pieces, in 2 s. A rewrite with the same bytes trips it, and a change of meaning does not. |
+
+## What was measured
+
+`test/levels` runs the whole upgrade on real processes, under 50 streams a second.
+
+## Left open
+
+- A build that speaks levels 2 and 3 checks only the accord's last terms. If it is installed after level 2 was signed and before that is in force, nothing refuses it. No such build exists yet.
+- A new accord whose *first* terms have a later level's keys cannot be read by an earlier tap, since `accord.toml` refuses unknown keys. Amendments can.
+- The tap level has never been raised on a running cluster. Only its rules are tested.
