@@ -2,6 +2,7 @@ package balancers
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -37,5 +38,33 @@ func TestClientsLeaveATapThatIsCutOffFromTheReplicas(t *testing.T) {
 		answers := balancer.WantWhole(t, stop(), struck.Add(noticed))
 		c.WantClean()
 		c.WantSealed(answers...)
+	})
+}
+
+// Without the PROXY protocol, a tap cannot tell a flood from its balancer's checks. The limits are a hundredth of real ones.
+func TestAFloodOfConnectionsDoesNotMakeHAProxyCutAnswers(t *testing.T) {
+	plain := setUp{"haproxy", balancer.HAProxy, nil, []string{"maxconn 20000", "maxconn 200"}}
+	eachAtOnce(t, []setUp{plain}, func(t *testing.T, c *harness.Cluster, url string) {
+		for _, tap := range c.Nodes("tap") {
+			c.Stop(tap.Name)
+			c.StartByHand(tap.Name, slices.Concat([]string{"prlimit", "--nofile=600"}, tap.Argv)) // which leaves 300 for clients
+			c.WaitReady(tap.Name)
+		}
+		time.Sleep(5 * time.Second) // HAProxy wants two good checks.
+		stop := balancer.StartClients(t, c, url, 8, 15*time.Second)
+		time.Sleep(time.Second)
+		for range 800 {
+			conn, err := net.Dial("tcp", strings.TrimPrefix(url, "https://"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+		}
+		time.Sleep(time.Second)
+		if open := c.Metric("tap-0", "http_connections"); open < 190 {
+			t.Errorf("the flood has only %.0f connections to tap-0", open)
+		}
+		time.Sleep(7 * time.Second)
+		balancer.WantWhole(t, stop(), time.Time{})
 	})
 }
