@@ -58,6 +58,19 @@ After a power cut, nothing can show that the dead replica's disk is not the only
 
 The one amendment that is decided meanwhile is that which replaces the absent replica's key. Otherwise a replica whose key is gone would end the accord.
 
+## What it costs
+
+No request waits for a bookmark. Each replica syncs its facts once more in a second, and each office, checker and tap replaces a small file when it gets a new one.
+
+These are on the fake clock, where a sync takes 2 ms and computing takes no time. Each of three runs had nine epochs of 20 samples, and gives their median and, in brackets, the worst.
+
+| | Before | After |
+|---|---|---|
+| Confirming a note | 3 ms (4.5) in each run | 10 ms (10) in each run |
+| From a seal to its archive | 2.00, 2.08 and 2.07 s (2.43) | 2.07, 2.08 and 2.07 s (2.37) |
+
+Processor time on real processes was not measured.
+
 ## Tests that changed
 
 | Test | Change, and why |
