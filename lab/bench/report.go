@@ -60,6 +60,7 @@ func (b *Bench) Overload(ctx context.Context, carried float64) (Figures, error) 
 func (b *Bench) Peer(ctx context.Context, proxy string, earlier *Comparison) (*Comparison, error) {
 	setup, plan := b.setup, earlier.Audited.Plan
 	setup.Proxy = proxy
+	defer func(seed uint64) { b.Seed = seed }(b.Seed) // so that later trials are those of a build that had no peers
 	proxied, err := setup.startProxied(ctx, b.Bare.Dir, fmt.Sprint("--pace=", b.Pace))
 	if err != nil {
 		return nil, err

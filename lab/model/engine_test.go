@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -173,6 +174,20 @@ func TestLongPromptsHoldUpNoOtherStreamAndAreBounded(t *testing.T) {
 	start(t, e, exchange("nano", 2, 100)).wantReplay(t, wire.Length)
 	<-e.readers
 	waiting[0].wantReplay(t, wire.Length)
+}
+
+func TestOnlyALongPromptWaitsForTheReadTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newEngine(t, Options{ReadTime: time.Hour})
+		for size, want := range map[int]time.Duration{longPrompt: 0, longPrompt + 1: time.Hour} {
+			x, began := exchange("nano", size, 5), time.Now()
+			x.Prompt = make([]byte, size)
+			start(t, e, x).wantReplay(t, wire.Length)
+			if took := time.Since(began).Truncate(time.Second); took != want {
+				t.Errorf("a prompt of %d bytes took %v", size, took)
+			}
+		}
+	})
 }
 
 func TestPacedStreamsAreNeverFasterThanThePace(t *testing.T) {
