@@ -497,6 +497,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### Openings, votes and verdicts
 
 - [Readings waited for seconds behind votes](readings-wait-behind-votes.md)
+- [Slow readings starved the votes](slow-readings-starved-the-votes.md)
 - [Another stand-in's count of tokens matched](another-models-count-matched.md)
 - [The office's archive lacked votes that missed their bundle](archive-lacks-late-votes.md)
 - [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -52,10 +53,54 @@ func TestReplicasAnswerWhileVotesComeFasterThanTheyCanBeSaved(t *testing.T) {
 		if busy := time.Duration(saved) * 5 * time.Millisecond / 4; busy < 16*time.Second {
 			t.Errorf("votes kept each replica busy for only %v, so there was no overload", busy)
 		}
+		t.Logf("the slowest answer took %v", slowest)
 		if slowest > 3*time.Second {
 			t.Errorf("an answer took %v", slowest)
 		}
 		c.WantClean()
+	})
+}
+
+// The votes need a fifth of each replica's time, and readings are slow for another reason, as on a starved machine.
+func TestSlowReadingsDoNotStarveTheVotes(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.New(t, "--taps=1", "--vaults=3", "--epoch=4s", "--samples=50", "--deadline=1m", "--policy=probe=1000h")
+		costly := replica.Options{Forget: func(f wire.Fact) bool {
+			if _, isVote := f.(*evidence.Vote); isVote {
+				time.Sleep(5 * time.Millisecond)
+			}
+			return false
+		}}
+		slowly := func(
+			ctx context.Context, method string, in, out any, conn *grpc.ClientConn, call grpc.UnaryInvoker, o ...grpc.CallOption,
+		) error {
+			if method == replicapb.Replica_Saved_FullMethodName {
+				sleep.For(ctx, 400*time.Millisecond)
+			}
+			return call(ctx, method, in, out, conn, o...)
+		}
+		for _, name := range c.Names("replica") {
+			c.Wrap(name, func(daemon.Role) daemon.Role {
+				return func(ctx context.Context, self *node.Self) error {
+					self.RPC.Hooks.Dial = append(self.RPC.Hooks.Dial, grpc.WithChainUnaryInterceptor(slowly))
+					return costly.Run(ctx, self)
+				}
+			})
+		}
+		c.Restart(c.Names()...)
+		c.WaitReady(c.Names()...)
+		stop := c.StartLoad(bubble.Load{Rate: 1})
+		time.Sleep(time.Minute)
+		stop()
+		var revealed, judged uint32
+		for _, e := range c.Epochs() {
+			revealed, judged = revealed+e.Reveals, judged+e.Verdicts().Match
+		}
+		t.Logf("%d of %d are judged", judged, revealed)
+		if revealed < 400 || revealed-judged > 150 {
+			t.Errorf("%d samples are revealed, and %d judged", revealed, judged)
+		}
 	})
 }
 
