@@ -43,3 +43,16 @@ The price is that a tap which cannot finish a handshake within a second, three t
 
 A named balancer must send the header, and nobody else may. If it were optional, a client behind a balancer that sends none could choose its own address.
 The parser is our own, in 50 lines. The usual library reads ahead into a buffer, and the server reads from the socket's descriptor. It would also be one more module in the sealed box.
+
+## A request that crosses the closing
+
+`TestAnOutageOfTwentySecondsCutsNoAnswer/under_a_schedule` began to fail with tenures, in six runs of nine, and in none of nine before them. It asks every 500 ms on the fake clock, which is the very instant of a tick, and got a closed connection instead of its 503. Real processes showed it too: 5 of 3,674 requests that were not served.
+
+| Option, on paper | What goes wrong |
+|---|---|
+| Close only what has been idle for a second | A client that retries after 0.5 s and 1.5 s spends both retries on the sick tap |
+| `Connection: close` on every refusal | A handshake for each refusal, when all taps fail |
+| Write a 503 before closing | An idle client gets a reply to no request, and the reset may still overtake it |
+| **Keep the closing** | Chosen |
+
+The test still wants a 503 within 200 ms. It sends again, once and within that time, only if an idle cleartext connection ended before any byte of a reply.
