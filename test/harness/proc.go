@@ -14,6 +14,14 @@ func Running(pid int) bool {
 	return err == nil && !reapable
 }
 
+// Alive reports whether a node's latest process is running. Unlike [Running], it is right long after the node has ended, when
+// its pid may be a stranger's.
+func (c *Cluster) Alive(name string) bool {
+	c.t.Helper()
+	pid := c.Node(name).PID
+	return c.owns(pid) && Running(pid)
+}
+
 // owns reports whether pid is a child of this test or of its supervisor.
 func (c *Cluster) owns(pid int) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))

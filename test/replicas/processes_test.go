@@ -130,7 +130,7 @@ func (c *realCluster) wantAllKept(tr realTraffic) harness.Epoch {
 		}
 	}
 	for _, n := range c.Nodes("replica") {
-		if harness.Running(n.PID) {
+		if c.Alive(n.Name) {
 			harness.Eventually(c.t, n.Name+" to give every root", func() bool { return c.askRootsAfter(n.Name, 0) })
 		}
 	}

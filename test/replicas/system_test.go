@@ -145,7 +145,7 @@ func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 			if faults%2 == 1 {
 				name = others[rng.IntN(len(others))].Name
 			}
-			if _, paused := resumeAt[name]; paused || !harness.Running(c.Node(name).PID) {
+			if _, paused := resumeAt[name]; paused || !c.Alive(name) {
 				continue
 			}
 			faults++
