@@ -23,9 +23,10 @@ A TCP balancer chooses only for new connections, so a true `/health` was not eno
 |---|---|---|
 | Usually | 2 to 4 minutes | 10,000 connections make 55 handshakes a second |
 | After a 429 | 10 to 20 s | Closing at each refusal would feed an overload with handshakes |
-| While `/health` fails | 0.5 to 1 s | When all taps fail, clients come straight back |
+| From before `/health` failed, or from the next 5 s | None | |
+| From later in that failure | 0.5 to 1 s | When all taps fail, clients come straight back |
 
-Only the last closes an idle HTTP/1.1 connection, since that can lose a request which crosses it. There the request would have been refused anyway.
+Only one from before the failure is closed while it is idle, since that can lose a request which crosses it. There the request would have been refused anyway.
 
 We first sent GOAWAY to every HTTP/2 client but httpx, whose threads take turns to read, and fail if they find that frame. An independent test then showed that undici 6 and 7 destroy the socket at any GOAWAY. With no fault they lost a request at each tenure's end, and all their streams when the replicas paused for 4 s.
 Node's clients are known by not turning off server push, which proxies and nearly all other libraries do, or [by undici 7's settings](balancers.md#nodes-client). Both kinds are now sent away only while they have no stream, and are being refused anyway (`TestAClientThatDropsItsStreamsAtAGoAwayIsSentNoneWhileItIsServed`). So their load evens out only once a tap refuses it. A drain still costs undici its open streams, as it did before.
@@ -53,6 +54,7 @@ The parser is our own, in 50 lines. The usual library reads ahead into a buffer,
 | Close only what has been idle for a second | A client that retries after 0.5 s and 1.5 s spends both retries on the sick tap |
 | `Connection: close` on every refusal | A handshake for each refusal, when all taps fail |
 | Write a 503 before closing | An idle client gets a reply to no request, and the reset may still overtake it |
-| **Keep the closing** | Chosen |
+| Keep the closing, and let the test send again | Tried first. But it eased a test of faults to fit the design |
+| **Close only the connections from before the failure** | Chosen, with the test as it was |
 
-The test still wants a 503 within 200 ms. It sends again, once and within that time, only if an idle cleartext connection ended before any byte of a reply.
+A client that reconnected to a failing tap had its new connection closed again each second, and each time could cross that. Now a connection from the failure's first 5 s, in which a balancer may not have noticed, is told to close in its first response, and so is never idle. Later ones are told after their tenure. So only one closing for each client is left, at a moment when it would have been refused anyway.

@@ -76,7 +76,7 @@ type http2Conn struct {
 	dismissed   bool   // the client has been told to leave; see [server.drain]
 	python      bool   // its library drops its open streams at a GOAWAY
 	fragile     bool   // it may be Python's or Node's, some of whose releases do so too
-	justRefused bool   // its latest response was a 429
+	justRefused bool   // its latest response was a 429, or the 503 of a failing server
 	finalID     uint32 // the highest that is still served
 	pinged      int64  // what sent was at the last ping; see holdDrain
 	arrived     int64  // and at the last that the client has answered

@@ -229,7 +229,8 @@ func (st *stream) accept(out output) {
 	if !st.begun && (len(out.body) > 0 || out.last) {
 		status, headers := st.conn.server.describe(make([]string, 0, 20), st.form, &out, st.call != nil && st.call.stream)
 		st.conn.socket.noteRefusal(out.refusal)
-		st.conn.justRefused = status == http.StatusTooManyRequests
+		st.conn.justRefused = status == http.StatusTooManyRequests ||
+			status == http.StatusServiceUnavailable && st.conn.server.failingSince.Load() != nil
 		st.conn.headers(st.id, status, headers)
 		st.begun = true
 	}

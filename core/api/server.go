@@ -111,12 +111,12 @@ type server struct {
 
 	bytes, openBytes, answerBytes memory // of the reservations, and of the calls' charges
 
-	failing     atomic.Bool               // Serves was false when it was last asked
-	lastHealth  atomic.Pointer[time.Time] // when somebody last asked for /health
-	lastHAProxy atomic.Pointer[time.Time] // and for haproxyPath
-	hurried     atomic.Bool               // it is draining, with no linger
-	ownAhead    atomic.Int64              // in Unix nanoseconds; see [server.noteHost]
-	ownCalls    atomic.Int64              // under its Name; not even probes have that, if a proxy replaces it
+	failingSince atomic.Pointer[time.Time] // nil unless Serves was false when it was last asked
+	lastHealth   atomic.Pointer[time.Time] // when somebody last asked for /health
+	lastHAProxy  atomic.Pointer[time.Time] // and for haproxyPath
+	hurried      atomic.Bool               // it is draining, with no linger
+	ownAhead     atomic.Int64              // in Unix nanoseconds; see [server.noteHost]
+	ownCalls     atomic.Int64              // under its Name; not even probes have that, if a proxy replaces it
 
 	// These are the stages of [server.drain], in order.
 	draining atomic.Bool

@@ -20,7 +20,7 @@ const (
 	// A tenure lasts between half of its limit and all of it, so that clients who came together do not leave together.
 	usualTenure   = 4 * time.Minute
 	refusedTenure = 20 * time.Second // after a 429; any less, and handshakes would add much to an overload
-	failingTenure = time.Second      // while /health fails; about as long as a balancer takes to notice
+	failingTenure = time.Second      // for a client that comes though /health has long been failing
 )
 
 // drawTenure returns the share of a tenure's limit that a new connection gets.
@@ -33,10 +33,13 @@ func (s *socket) noteRefusal(e *openai.Error) {
 	}
 }
 
-// outstayed reports whether the connection's tenure is over.
+// outstayed reports whether the connection's tenure is over. For as long as a balancer may take to notice that /health
+// fails, a new connection has none, so that it is never left idle.
 func (s *socket) outstayed() bool {
 	limit := usualTenure
-	if s.server.failing.Load() {
+	if since := s.server.failingSince.Load(); since != nil && s.accepted.Sub(*since) < shortNotice {
+		return true
+	} else if since != nil {
 		limit = failingTenure
 	} else if s.refused.Load() {
 		limit = refusedTenure
@@ -44,9 +47,12 @@ func (s *socket) outstayed() bool {
 	return time.Since(s.accepted) > time.Duration(s.tenure*float64(limit))
 }
 
-// stranded reports whether the connection's tenure is over because the server cannot serve. Its next request would
-// be refused, so it does not wait for one.
-func (s *socket) stranded() bool { return s.server.failing.Load() && s.outstayed() }
+// stranded reports whether the connection is from before the server began to fail. Its next request would be refused,
+// so it does not wait for one. Later connections do, since a request that crosses the closing gets no response.
+func (s *socket) stranded() bool {
+	since := s.server.failingSince.Load()
+	return since != nil && s.accepted.Before(*since)
+}
 
 // serves reports whether the backend would take a request.
 func (s *server) serves() bool { return s.Serves == nil || s.Serves() }
@@ -54,10 +60,11 @@ func (s *server) serves() bool { return s.Serves == nil || s.Serves() }
 // dismissStranded sends stranded clients away, until ctx ends.
 func (s *server) dismissStranded(ctx context.Context) {
 	for s.Serves != nil && sleep.Beat(ctx, sleep.Tick) {
-		s.failing.Store(!s.Serves())
-		if !s.failing.Load() {
+		if s.Serves() {
+			s.failingSince.Store(nil)
 			continue
 		}
+		s.failingSince.CompareAndSwap(nil, new(time.Now()))
 		for _, p := range s.connPlaces.list() {
 			if dismiss := p.socket.dismiss.Load(); dismiss != nil && p.socket.stranded() {
 				(*dismiss)()

@@ -4,17 +4,14 @@ import (
 	"bufio"
 	"bytes"
 	"net/http"
-	"net/http/httptrace"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/receipt/bodies"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -51,37 +48,6 @@ func stream(t *testing.T, c *bubble.Cluster, tokens int, receipts string, each f
 		t.Errorf("a stream of %d tokens: %v", tokens, err)
 	}
 	return bytes.HasSuffix(all, []byte("data: [DONE]\n\n"))
-}
-
-// wantPromptRefusal wants a 503 within 200 ms. A tap that cannot serve closes its idle HTTP/1.1 connections, so a request may
-// cross that. Only then is it sent again, once, and within the same time.
-func wantPromptRefusal(t *testing.T, c *bubble.Cluster) {
-	began := time.Now()
-	status, crossed := sendNew(t, c)
-	if crossed {
-		c.HTTP.CloseIdleConnections()
-		status, _ = sendNew(t, c)
-	}
-	if took := time.Since(began); status != http.StatusServiceUnavailable || took > 200*time.Millisecond {
-		t.Errorf("a new request got the status %d, after %v", status, took)
-	}
-}
-
-// sendNew returns a request's status, or 0. It is crossed if it took an idle cleartext connection, which ended before any reply.
-func sendNew(t *testing.T, c *bubble.Cluster) (status int, crossed bool) {
-	var idle, replied atomic.Bool
-	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
-		GotConn:              func(conn httptrace.GotConnInfo) { idle.Store(conn.WasIdle) },
-		GotFirstResponseByte: func() { replied.Store(true) },
-	})
-	body := bubble.Request("Hello", 5, true)
-	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, c.Node("tap-0").Public+openai.CompletionsPath, strings.NewReader(body))
-	request.Header.Set("Content-Type", "application/json")
-	response, err := c.HTTP.Do(request)
-	if err != nil {
-		return 0, idle.Load() && !replied.Load() && request.URL.Scheme == "http"
-	}
-	return harness.ReadAnswer(body, response).Status, false
 }
 
 func TestAnOutageOfTwentySecondsCutsNoAnswer(t *testing.T) {
@@ -137,7 +103,10 @@ func TestAnOutageOfTwentySecondsCutsNoAnswer(t *testing.T) {
 				mend := test.fault(c)
 				time.Sleep(2500 * time.Millisecond)
 				for time.Since(struck) < outage {
-					wantPromptRefusal(t, c)
+					a := c.Post("tap-0", bubble.Request("Hello", 5, true))
+					if took := a.Ended.Sub(a.Sent); a.Status != http.StatusServiceUnavailable || took > 200*time.Millisecond {
+						t.Errorf("a new request got the status %d, after %v", a.Status, took)
+					}
 					time.Sleep(500 * time.Millisecond)
 				}
 				if frames := c.Metric("tap-0", "tap_committing_frames"); frames > 256 {
