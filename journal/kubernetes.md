@@ -24,3 +24,7 @@ The chart cannot read amendments, which are signed bytes. So in an amended accor
 It runs four kubelets in namespaces of one machine, with no cgroups. Gateways and replayers need the stand-in model, so their parties run the lab's program in place of `tapseald`.
 
 The first version kept images and volumes on the machine's disk. Both taps then lost their majority for a moment, while that disk was stalled 80% of the time and a pod's removal hung. Other work shared the disk, and unmounting a container's files syncs all of it; we did not tell those two causes apart. Real machines do not share a disk, so these now use memory.
+
+With the earlier chart, and its taps' public addresses edited, neither rack could be drained, the link refused connections 4 s into a drain, and so did that of a tap with no gateway. 11 of 5,364 requests behind HAProxy failed too, as the tap's link went dark.
+
+The step with no gateway first waited only until the tap was not ready, and got an answer where it wanted a 503. A gateway was still draining, and a link's last one goes on answering. So it now also waits until the gateways are gone.

@@ -141,6 +141,9 @@ func restartRoles(t *testing.T, _ *harness.Cluster) {
 func stopTheGateways(t *testing.T, c *harness.Cluster) {
 	run(t, "kubectl scale statefulset/gateway -n operator --replicas 0")
 	defer run(t, "kubectl scale statefulset/gateway -n operator --replicas 3")
+	harness.Eventually(t, "the gateways to go", func() bool { // Until then the last one still answers.
+		return !strings.Contains(run(t, "kubectl get pods -n operator -o name"), "gateway")
+	})
 	run(t, "kubectl wait pod/tap-1 -n office --timeout 2m --for condition=Ready=false")
 	time.Sleep(3 * time.Second) // for Kubernetes to act on that
 	if a := post(c, c.Links[1], 1); a.Status != http.StatusServiceUnavailable {
