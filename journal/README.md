@@ -211,6 +211,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [timesheets](timesheets.md) | How can the past stand still? | Replicas certify each epoch's time and each finding's date once, and a period is a range of epochs |
 | [waiting](waiting.md) | What becomes of open answers without a majority? | They wait for up to 30 s, with nothing released |
 | [probes](probes.md) | Did a broken answer come from the tap? | The tap signs each TLS connection, or else each release |
+| [cost-of-format-6](cost-of-format-6.md) | What did the fixes of losses and outages cost? | Nothing that three alternating runs at 20,000 a second could show |
 | [health](health.md) | How does a balancer learn that a tap cannot serve, and how do its clients leave? | `/health` follows every refusal, damped and counted where the operator causes it. Each connection has a tenure |
 | [balancers](balancers.md) | What do nginx and Traefik need of a tap? | It holds requests while it starts, answers `/health` in the clear, and can take addresses from `X-Forwarded-For` |
 | [kubernetes](kubernetes.md) | How can a disruption budget let one rack go, and no second one? | It allows any three vaults, and a larger rack is named |
