@@ -8,12 +8,14 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // A slowDisk is a file system whose syncs can be made to take slowSync. Being a file system, it also slows a write to a
 // file that was opened with O_DSYNC, which a filter of system calls would miss.
 type slowDisk struct {
 	fuse.RawFileSystem // which keeps the files in another folder
+	folder             string
 	server             *fuse.Server
 	slow               atomic.Bool
 }
@@ -32,7 +34,7 @@ func mountSlowDisk(folder string) (*slowDisk, error) {
 		FsName: "tapseal-slow-disk", DirectMount: true,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH, // which would take writes past us
 	}}
-	d := &slowDisk{RawFileSystem: fs.NewNodeFS(root, options)}
+	d := &slowDisk{RawFileSystem: fs.NewNodeFS(root, options), folder: folder}
 	if d.server, err = fuse.NewServer(d, folder, &options.MountOptions); err != nil {
 		return nil, err
 	}
@@ -43,7 +45,14 @@ func mountSlowDisk(folder string) (*slowDisk, error) {
 	return d, nil
 }
 
-func (d *slowDisk) unmount() error { return d.server.Unmount() }
+// unmount uses force if it may. A container that started meanwhile has a copy of the mount, and an orderly unmount would
+// wait until that container ends.
+func (d *slowDisk) unmount() error {
+	if unix.Unmount(d.folder, unix.MNT_FORCE) == nil {
+		return nil
+	}
+	return d.server.Unmount()
+}
 
 func (d *slowDisk) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	d.delay()

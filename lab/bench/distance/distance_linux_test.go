@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -146,6 +147,25 @@ func TestATrialLeavesTheNodesRunningAndThisProcessAsItWas(t *testing.T) {
 	}
 	if after, _ := ownCores(); !slices.Equal(after, before) || stopped(nodes[0].PID) || stopped(nodes[1].PID) {
 		t.Errorf("a node stands still, or this process has %v of %v", after, before)
+	}
+}
+
+func TestASlowDiskUnmountsThoughAContainerHasCopiedIt(t *testing.T) {
+	disk, err := mountSlowDisk(filepath.Join(t.TempDir(), "data"))
+	if err != nil {
+		t.Skip("FUSE is not available: ", err)
+	}
+	container := exec.Command("sleep", "20")
+	container.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	if err := container.Start(); err != nil {
+		t.Skip("this needs root: ", err, disk.unmount())
+	}
+	if err := disk.unmount(); err != nil {
+		t.Error(err)
+	}
+	container.Process.Kill()
+	if container.Wait() == nil {
+		t.Error("it waited for the container to end")
 	}
 }
 
