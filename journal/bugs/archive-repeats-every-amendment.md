@@ -12,6 +12,8 @@
 | Pack exports too | The first accord would no longer verify one offline |
 | **Pack wherever an accord is kept beside the bundles** | Chosen. No signed or hashed byte changes, so every old bundle verifies as it did |
 
+**Figures.** On real processes, with 20 samples, in one run: an archived bundle had 23,553 bytes after 15 amendments and 25,377 after 150. Their exports had 33,054 and 120,468. All four verified under the first accord.
+
 **Cost.** An exported bundle still grows with the amendments. After the first amendment, an archived file no longer has the SHA-256 that reports give, so `verify` prints that. The archive keeps a whole accord for each amendment, which by arithmetic is 50 MB after a year of daily ones.
 
 **Test.** `TestAnArchivedBundleDoesNotGrowWithTheAmendments` and `TestAnArchivedBundleVerifiesUnderTheFirstTermsBesideTheArchivesAccord`.
