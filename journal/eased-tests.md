@@ -64,3 +64,12 @@ It also found that [pinned certificates](bugs/false-certificate-frames-the-opera
 | `full-replicas` | Taps now refuse prompts that would not fit, so the same filler is placed after the openings | **Easier:** no write of an opening meets the disk's edge. `filling-replicas` has that fault. It places the filler between the answers and their draw, so that no ration of prompts or answers can spare the disks |
 | `lost-majority` | It wanted the alarm of exactly one office, and wants every office's | None |
 | What users send the office | The fixed query `partial` is allowed | None |
+
+## The long tests, after tenures and bookmarks
+
+| Test | Change |
+|---|---|
+| The third planted fault of shared text | It went uncaught at bab205ae too, in ten runs of ten, because a wiped vault also rebuilds what its recipes name. Without only that defence, five runs of five passed too. Without both, five of five missed reveals, so the test takes both away. The vault's simulation still catches the first fault alone. A wrong guess was that the vault repaired before it had a floor: holding repair back for a second changed nothing |
+
+**A real pause of one replica of five** failed in one run of 19, on a shared machine. Taps refused for 40 s, beginning 3 s after two replicas were killed. The vaults, which had no fault, stopped confirming writes too, while the gateways' ticks stayed within 10 ms. An unrelated cluster on the same disk lost both its vaults and its replicas in the same second, though only for 2 s. So the disk stalled then, but nothing measured it for the rest of the 40 s. In twelve later runs, which all passed, a separate process timed its own syncs, and the slowest took 0.72 s.
+That run then waited two minutes for a replica's roots, while epochs were being sealed. The likely cause is that a killed replica's pid had been reused, as pids wrapped every 70 to 200 s. The test now asks whether the process is the cluster's own.

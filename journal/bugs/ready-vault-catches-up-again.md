@@ -16,4 +16,4 @@ Being caught up means holding all that was confirmed before the round began, and
 claimed nothing false. `status` and a retirement ask for a round that begins after they do.
 
 **The test** now waits for `stored-data`, as the refusal says to. It lost no check, and has the same load and faults.
-`TestWithoutAnyRuleOfSharedTextRevealsAreMissed` shows that reveals are missed if repair does not begin again.
+`TestWithoutAnyRuleOfSharedTextRevealsAreMissed` shows that reveals are missed if repair does not begin again, and does not follow the recipes either.

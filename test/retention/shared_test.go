@@ -303,17 +303,21 @@ func TestOnlyALargeRequestsOwnAnswerWaitsForItsRetention(t *testing.T) {
 
 // TestWithoutAnyRuleOfSharedTextRevealsAreMissed takes each away, in a copy of the source, and runs the tests above.
 func TestWithoutAnyRuleOfSharedTextRevealsAreMissed(t *testing.T) {
-	for i, p := range []struct{ file, right, wrong string }{
-		{"local.go", "!l.store.Holds(segments)", "len(segments) < 0"},
-		{"store/floor.go", "if len(span.needs) == 0", "if true"},
-		{"repair/planner.go", " && c.Falls == other.Falls", ""},
+	for i, plants := range [][]struct{ file, right, wrong string }{
+		{{"local.go", "!l.store.Holds(segments)", "len(segments) < 0"}},
+		{{"store/floor.go", "if len(span.needs) == 0", "if true"}},
+		// A wiped vault also rebuilds the sources that its recipes name, and either way is enough here.
+		{{"repair/planner.go", " && c.Falls == other.Falls", ""}, {"repair/sources.go", "if index < 0 {", "if index < 0 || true {"}},
 	} {
 		t.Run(fmt.Sprint(i+1), func(t *testing.T) {
-			path, err := filepath.Abs("../../internal/operator/vault/" + p.file)
-			check(t, err)
-			changed := longtest.Changed(t, path, p.right, p.wrong)
+			changed := map[string]string{}
+			for _, p := range plants {
+				path, err := filepath.Abs("../../internal/operator/vault/" + p.file)
+				check(t, err)
+				changed[path] = longtest.Changed(t, path, p.right, p.wrong)
+			}
 			longtest.Only(t)
-			overlay := longtest.Overlay(t, map[string]string{path: changed})
+			overlay := longtest.Overlay(t, changed)
 			const tests = "-run=ARecipeCountsOnly|SourcesOutlive"
 			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", ".", tests).CombinedOutput()
 			if !regexp.MustCompile(`and [1-9][0-9]* missed reveals`).Match(out) {
