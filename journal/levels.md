@@ -32,7 +32,21 @@
 
 ## What was measured
 
-`test/levels` runs the whole upgrade on real processes, under 50 streams a second.
+`test/levels` runs the whole upgrade on 20 real processes, under 50 streams a second: about 60 restarts, five crashes of replicas, and the office's death in the middle of its conversion.
+These runs had three cores, on a machine whose load average was 130 to 240.
+
+| Seed | Requests | Failed | Time |
+|---|---|---|---|
+| 899277 | 5,142 | 0 | 150 s, with the build |
+| 706443 | 9,868 | **833** | 213 s |
+| 706443, again | 4,180 | 0 | 94 s |
+| 706444, twice | 4,503 and 4,494 | 0 | 103 and 104 s |
+| 706445, twice | 4,327 and 4,847 | 0 | 100 and 143 s |
+
+**The run that failed.** The replicas and the vaults all stopped answering in the same second, while only a tap was restarting, and one killed replica took 13 s to come back. The gateways of an unrelated cluster on that machine
+lost their vaults 0.5 s before ours did, and refused for the same half minute. So we take it for a stall of the shared disk, though nothing measured the disk then. The same order then passed beside a probe, whose worst sync took 0.63 s.
+
+On the fake clock, the level also rose across each of 42 faults of one node, and in five of six runs of the explorer. Those five failed at first, since the independent verifier rightly refused the form of vote that only the tag has. Under the tag it now reads that form.
 
 ## Left open
 

@@ -3,6 +3,7 @@ package levels
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/harness"
@@ -143,6 +145,23 @@ func (c *upgrading) wantBuilds() {
 			c.t.Errorf("status should give %s the build %s: %+v", n.Name, want, lines)
 		}
 	}
+}
+
+// shownSince waits for the console to show that a tap runs a program, and returns since when.
+func (c *upgrading) shownSince(tap, program string) (since time.Time) {
+	want := c.buildOf(program).String()
+	harness.Eventually(c.t, "the console to show "+tap+"'s build", func() bool {
+		var overview struct{ Links []console.Link }
+		_, body := harness.Get(c.Console + "/api/v1/overview")
+		_ = json.Unmarshal([]byte(body), &overview) // It may not have read the ledger yet.
+		for _, l := range overview.Links {
+			if l.Tap == tap && l.Build != nil && l.Build.String() == want {
+				since = l.BuildSince
+			}
+		}
+		return !since.IsZero()
+	})
+	return since
 }
 
 func (c *upgrading) hasLogged(name, text string) bool {

@@ -43,8 +43,10 @@ func TestPartiesUpgradeInAnyOrderGoBackAndRaiseTheLevelWithNoFailedRequest(t *te
 		_, got := c.propose()
 		c.wantRefusal(got, lateChecker)
 		c.install(next, lateTap, lateChecker)
+		upgraded := c.shownSince(lateTap, next)
 
 		c.stage(random, "rolled back", this)
+		rolledBack := c.shownSince(lateTap, this)
 		if c.hasFile("office-0", "accepted-text.state") || c.hasFile("replica-0", "format-7") || c.hasSeenNewCall() {
 			t.Error("the later release used level 2 before it was raised")
 		}
@@ -66,6 +68,9 @@ func TestPartiesUpgradeInAnyOrderGoBackAndRaiseTheLevelWithNoFailedRequest(t *te
 		c.WaitClosed(len(c.Epochs()) + 1)
 		c.wantNoHarm(stop())
 		c.wantLevelTwoInUse()
+		if since := c.shownSince(lateTap, this); !since.Equal(rolledBack) || !since.After(upgraded) || time.Since(upgraded) > time.Hour {
+			t.Errorf("the console dates the tap's upgrade %v, and its return %v, and after a restart %v", upgraded, rolledBack, since)
+		}
 	})
 }
 

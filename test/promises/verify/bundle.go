@@ -576,9 +576,12 @@ type vote struct {
 	provisional bool
 }
 
+// voteEpoch reads the start of a vote. nextlevel.go has another way.
+var voteEpoch = (*reader).u64
+
 func (a *Accord) vote(r *reader) vote {
 	body := r.at
-	v := vote{on: subject{r.u64(), r.u32(), r.hash()}}
+	v := vote{on: subject{voteEpoch(r), r.u32(), r.hash()}}
 	const namesModel = 0x80 // in the reason's byte, if a model's number follows
 	reason := r.u8()
 	if reason&namesModel != 0 {
