@@ -15,6 +15,8 @@
 
 On real processes, a checker had cast 1,148 votes after 80 s, and 7,020 with no such readings at all. Those are single runs on a machine whose load varied, so they only pointed to the cause.
 
+With the fix, that test passed at a fifth of its load, on three shared cores, in one run of 304 s: all 66,205 challenges matched. It has not run at full size.
+
 **A wrong guess.** With 150 ms for each call, the old code nearly kept up, and the test showed nothing.
 
 **Test.** `TestSlowReadingsDoNotStarveTheVotes`.
