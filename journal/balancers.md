@@ -4,7 +4,12 @@
 
 `test/balancers` runs each of the guide's five examples, with 120 clients that never repeat a request. Half speak HTTP/2, and a quarter ask for answers of 40 s.
 
-On four shared cores, the first run lost no request behind HAProxy or either Traefik. It lost 1 of 21,758 behind nginx's `stream`, and 12 of 21,761 where nginx ends TLS.
+On four shared cores, the first run lost no request behind HAProxy or either Traefik. It lost 1 of 21,758 behind nginx's `stream`, and 12 of 21,761 where nginx ends TLS. Both causes are below.
+
+The second run, with those fixed, lost none behind HAProxy or where nginx ends TLS. It lost 2, 12 and 16 of about 20,000 behind nginx's `stream` and the two Traefiks, each in one burst of the tap's own 503s.
+Two of those bursts came in the same second, in separate clusters, and all four of their taps logged that they had no majority. So the machine had stalled, whose disk and cores other work shared. The third came 10 s into a drain, from the other tap, and no log gives its cause.
+
+Five minutes after the restarts, the taps' loads were within 10% of each other in all ten cases. What the guide says of a frozen tap behind nginx or Traefik follows from their settings, and was not run.
 
 ## A tap that is starting
 
