@@ -73,3 +73,10 @@ It also found that [pinned certificates](bugs/false-certificate-frames-the-opera
 
 **A real pause of one replica of five** failed in one run of 19, on a shared machine. Taps refused for 40 s, beginning 3 s after two replicas were killed. The vaults, which had no fault, stopped confirming writes too, while the gateways' ticks stayed within 10 ms. An unrelated cluster on the same disk lost both its vaults and its replicas in the same second, though only for 2 s. So the disk stalled then, but nothing measured it for the rest of the 40 s. In twelve later runs, which all passed, a separate process timed its own syncs, and the slowest took 0.72 s.
 That run then waited two minutes for a replica's roots, while epochs were being sealed. The likely cause is that a killed replica's pid had been reused, as pids wrapped every 70 to 200 s. The test now asks whether the process is the cluster's own.
+
+Two of the replicas' planted faults went uncaught:
+
+| Fault | Why, and the change |
+|---|---|
+| Reading less than two replicas count | Uncaught at bab205ae too. The test held a lock to slow the honest bundles, but kept proofs need no lock, so they came at once. Emptying that cache was not enough, since a slow first reading is followed by another, which mends it. Nor was a delay of 20 s. The test now also continues a reading from before the liar's reveals |
+| Only short rounds | The simulated cluster caught it in four runs of five, and its timing is not fixed. The plant now goes to the scenario of rounds, which is. The cluster's test is unchanged |
