@@ -33,7 +33,7 @@
 ## What was measured
 
 `test/levels` runs the whole upgrade on 20 real processes, under 50 streams a second: about 60 restarts, five crashes of replicas, and the office's death in the middle of its conversion.
-These runs had three cores, on a machine whose load average was 130 to 240.
+These runs had three cores, on a machine whose load average was 130 to 260.
 
 | Seed | Requests | Failed | Time |
 |---|---|---|---|
@@ -42,9 +42,15 @@ These runs had three cores, on a machine whose load average was 130 to 240.
 | 706443, again | 4,180 | 0 | 94 s |
 | 706444, twice | 4,503 and 4,494 | 0 | 103 and 104 s |
 | 706445, twice | 4,327 and 4,847 | 0 | 100 and 143 s |
+| 99687 | 10,321 | **45** | 221 s |
+| 99687, again | 4,411 | 0 | 101 s |
+| 99687 and three new seeds, with the folders in memory | 3,734 to 4,243 | 0 | 86 to 95 s |
 
-**The run that failed.** The replicas and the vaults all stopped answering in the same second, while only a tap was restarting, and one killed replica took 13 s to come back. The gateways of an unrelated cluster on that machine
-lost their vaults 0.5 s before ours did, and refused for the same half minute. So we take it for a stall of the shared disk, though nothing measured the disk then. The same order then passed beside a probe, whose worst sync took 0.63 s.
+**The two runs that failed.** In each, no majority of replicas answered for seconds on end, while no replica was restarting. Each time, the gateways of an unrelated cluster on that machine lost their vaults within a second of our first refusal.
+Around the second, the kernel counted some task as stalled on the disk for 44% of a minute. So we take both for stalls of the shared disk. We have not proved it: no probe ran then.
+Both also began two to four seconds after a tap's restart, and we have not ruled out that this makes a slow disk worse. The same orders passed beside a probe, whose worst sync took 0.72 s.
+
+The test does catch a mistake. With the new form of vote used at level 1, a replica that was rolled back never became ready.
 
 On the fake clock, the level also rose across each of 42 faults of one node, and in five of six runs of the explorer. Those five failed at first, since the independent verifier rightly refused the form of vote that only the tag has. Under the tag it now reads that form.
 
