@@ -9,7 +9,7 @@ On four shared cores, the first run lost no request behind HAProxy or either Tra
 The second run, with those fixed, lost none behind HAProxy or where nginx ends TLS. It lost 2, 12 and 16 of about 20,000 behind nginx's `stream` and the two Traefiks, each in one burst of the tap's own 503s.
 Two of those bursts came in the same second, in separate clusters, and all four of their taps logged that they had no majority. So the machine had stalled, whose disk and cores other work shared. The third came 10 s into a drain, from the other tap, and no log gives its cause.
 
-Five minutes after the restarts, the taps' loads were within 10% of each other in all ten cases. What the guide says of a frozen tap behind nginx or Traefik follows from their settings, and was not run.
+A third run, unchanged but with `TMPDIR` in memory, lost none of 109,803 behind all five. Five minutes after the restarts, the taps' loads were within 10% of each other in all fifteen cases. What the guide says of a frozen tap behind nginx or Traefik follows from their settings, and was not run.
 
 ## A tap that is starting
 
