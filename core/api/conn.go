@@ -254,6 +254,7 @@ func (c *conn) serve() bool {
 	} else if !ok {
 		return c.answer(&h, nil, errMalformed)
 	}
+	s.noteRecovery()
 	h.closing = h.closing || s.sendsAway(c.socket) || c.socket.outstayed()
 	var uploaded atomic.Bool // or stopped
 	reserved, wanted, json, e := s.admit(&h, c.socket, func() {

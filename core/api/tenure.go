@@ -57,6 +57,14 @@ func (s *socket) stranded() bool {
 // serves reports whether the backend would take a request.
 func (s *server) serves() bool { return s.Serves == nil || s.Serves() }
 
+// noteRecovery is called before a request is judged, so that a client whom the backend serves again is not sent away
+// because dismissStranded has yet to notice.
+func (s *server) noteRecovery() {
+	if s.failingSince.Load() != nil && s.serves() {
+		s.failingSince.Store(nil)
+	}
+}
+
 // dismissStranded sends stranded clients away, until ctx ends.
 func (s *server) dismissStranded(ctx context.Context) {
 	for s.Serves != nil && sleep.Beat(ctx, sleep.Tick) {
