@@ -11,7 +11,7 @@ import (
 type voteForm struct{}
 
 // SetForm gives a vote, which is yet to be signed, the form that its epoch's level asks for.
-func (*Vote) SetForm(*wire.Accord) {}
+func (v *Vote) SetForm(*wire.Accord) { v.form = voteForm{} }
 
 func (*Vote) checkForm(*wire.Accord) error { return nil }
 
