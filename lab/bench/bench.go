@@ -56,7 +56,9 @@ type Bench struct {
 func New(ctx context.Context, s Setup, pace float64, duration time.Duration, log io.Writer) (_ *Bench, err error) {
 	b := &Bench{Pace: pace, Duration: duration, Log: log, setup: s}
 	paced := fmt.Sprint("--pace=", pace)
-	if b.Bare, err = s.Start(ctx, paced, "--bare"); err != nil {
+	bare := s
+	bare.Binary = cmp.Or(s.Bare, s.Binary)
+	if b.Bare, err = bare.Start(ctx, paced, "--bare"); err != nil {
 		return nil, err
 	}
 	if s.Proxy == "" {

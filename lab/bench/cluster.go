@@ -43,6 +43,7 @@ var errGaveUp = errors.New("gave up waiting")
 // A Setup says which cluster to measure.
 type Setup struct {
 	Binary    string   // the tapseal command
+	Bare      string   // the tapseal command whose bare server is the baseline; default Binary
 	Generator string   // the tapseal command that sends the load; default Binary
 	Dir       string   // under which the cluster's folder is made; default the temporary directory
 	Flags     []string // for "tapseal up"

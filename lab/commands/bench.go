@@ -37,6 +37,7 @@ type benchCmd struct {
 	Up        []string      `arg:"" optional:"" help:"Further flags for \"tapseal up\", after --."`
 
 	Binary       []string `group:"What to compare" help:"Measure this build of tapseal. Repeat it to measure several in turn. The default is this one." type:"existingfile"`
+	Bare         string   `group:"What to compare" help:"Compare every build with this build's bare server. The default is each build's own." type:"existingfile"`
 	Generator    string   `group:"What to compare" xor:"generator" help:"Send all load with this build, which must be able to read every build's accord and receipts. The default is this one." type:"existingfile"`
 	OwnGenerator bool     `group:"What to compare" xor:"generator" help:"Have each build send its own load."`
 	Runs         int      `group:"What to compare" default:"1" help:"Measure each build this many times, with new clusters each time."`
@@ -144,7 +145,7 @@ func (c *benchCmd) resolve() error {
 
 // setup returns what the clusters of all builds have in common.
 func (c *benchCmd) setup() (s bench.Setup, err error) {
-	s = bench.Setup{Generator: c.Generator, Dir: c.Dir, Proxy: c.Proxy}
+	s = bench.Setup{Bare: c.Bare, Generator: c.Generator, Dir: c.Dir, Proxy: c.Proxy}
 	// These are spelled out because older builds have other defaults.
 	s.Flags = []string{"--https", "--replicas=4", "--epoch=10s"}
 	if c.Distance {

@@ -31,6 +31,7 @@ type loadCmd struct {
 	Seed     *uint64       `help:"Fixes the schedule and the text. The default is random."`
 
 	Model        string  `default:"nano" help:"The model to ask for." group:"Traffic"`
+	API          string  `default:"chat" enum:"chat,responses,messages,count_tokens,completions,embeddings,rerank" help:"The API to ask through: ${enum}. Answers of the others than chat are checked only by their receipts and lengths." group:"Traffic"`
 	Unstreamed   float64 `default:"0.2" help:"Share of answers that are not streamed." group:"Traffic"`
 	Features     float64 `help:"Share of requests with tools, structured output, reasoning, sampling options or images. The model must accept them all." group:"Traffic"`
 	PromptScale  float64 `default:"1" help:"Make prompts this many times as long as the reference load's." group:"Traffic"`
@@ -89,7 +90,7 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 		Links: c.Links, Rate: c.Rate, Start: c.Start, Warmup: c.Warmup, Duration: c.Duration, Seed: rand.Uint64(),
 		Model: c.Model, Unstreamed: c.Unstreamed, Features: c.Features, PromptScale: c.PromptScale, EveryRelease: c.EveryRelease, Pace: c.Pace,
 		Apart: c.Apart, Hot: c.Hot, Long: c.Long, Unruly: c.Unruly, Connections: c.Connections, Timeout: c.Timeout,
-		Agents: c.Agents, Huge: c.Huge, AgentPause: c.AgentPause,
+		API: c.API, Agents: c.Agents, Huge: c.Huge, AgentPause: c.AgentPause,
 	}
 	if c.HTTP2 {
 		config.Streams = max(c.Streams, 1)

@@ -35,6 +35,7 @@ type client struct {
 	request    link.Request // without its prompt
 	sent       link.Sent    // only if receipts are checked
 	answer     openaiclient.Answer
+	other      otherAnswer // in place of answer, for another API than chat completions
 	due        time.Time
 	sample     sample
 	covered    int                       // how many bytes of the text a valid receipt covers
@@ -166,6 +167,8 @@ func (c *client) compose(a *arrival, s *scratch) []byte {
 func (c *client) composeBody(a *arrival, s *scratch) []byte {
 	if a.call != nil {
 		c.composeCall(a, s)
+	} else if c.api != nil {
+		c.composeOther(a, s)
 	} else {
 		c.composeChat(a, s)
 	}
@@ -230,7 +233,7 @@ func closeBody(b []byte, stream bool) []byte {
 }
 
 func (c *client) appendHead(b []byte, tenant, length int) []byte {
-	b = append(append(b, "POST /v1/chat/completions HTTP/1.1\r\nHost: "...), c.url.Host...)
+	b = append(append(append(append(b, "POST "...), c.api.urlPath()...), " HTTP/1.1\r\nHost: "...), c.url.Host...)
 	b = strconv.AppendInt(append(b, "\r\nAuthorization: Bearer tenant-"...), int64(tenant), 10)
 	b = strconv.AppendInt(append(b, "\r\nContent-Type: application/json\r\nContent-Length: "...), int64(length), 10)
 	if c.EveryRelease {
@@ -263,7 +266,7 @@ func (c *client) receive() error {
 
 // expect forgets the previous response.
 func (c *client) expect() {
-	c.covered, c.coveredAll, c.buf = 0, false, c.buf[:0]
+	c.covered, c.coveredAll, c.buf, c.other = 0, false, c.buf[:0], otherAnswer{}
 }
 
 // judge checks a response that has ended. c.buf has its body, less any events that have been parsed.
@@ -277,6 +280,8 @@ func (c *client) judge(h head) error {
 		return nil
 	case h.events != c.request.Stream:
 		return fault("the wrong content type")
+	case c.api != nil:
+		return c.judgeOther(h)
 	case !h.events:
 		if c.answer.ReadCompletion(c.buf) != nil {
 			return fault("a malformed completion")
@@ -303,6 +308,12 @@ func (c *client) judge(h head) error {
 	case c.verifier != nil && !c.coveredAll:
 		return fault("text without a receipt")
 	}
+	return c.countTokens(tokens)
+}
+
+// countTokens notes the length of a whole answer, and takes from its latency the time that the pace imposes.
+func (c *client) countTokens(tokens int) error {
+	s := &c.sample
 	s.tokens = tokens
 	if c.Pace > 0 {
 		s.total -= time.Duration(float64(s.tokens-1) / c.Pace * float64(time.Second))
@@ -338,6 +349,9 @@ func (c *client) unreceipted() bool {
 // readEvents parses the complete lines at the start of data, which was read at the time heard. It returns how many
 // bytes it consumed.
 func (c *client) readEvents(data []byte, heard time.Time) (used int, err error) {
+	if c.api != nil {
+		return c.readOtherEvents(data, heard)
+	}
 	had := len(c.answer.Text)
 	used = bytes.LastIndexByte(data, '\n') + 1
 	for line := range bytes.Lines(data[:used]) {
@@ -360,15 +374,20 @@ func (c *client) readEvents(data []byte, heard time.Time) (used int, err error) 
 			c.noteEvent(line)
 		}
 	}
-	if s, now := &c.sample, heard.Sub(c.due); len(c.answer.Text) > had {
-		if had == 0 {
-			s.first = now
-		} else {
-			s.gap = max(s.gap, now-s.latest)
-		}
-		s.latest = now
+	if len(c.answer.Text) > had {
+		c.sample.noteText(heard.Sub(c.due))
 	}
 	return used, nil
+}
+
+// noteText notes that some of a stream's text came so long after its request was due.
+func (s *sample) noteText(now time.Duration) {
+	if !s.begun {
+		s.first, s.begun = now, true
+	} else {
+		s.gap = max(s.gap, now-s.latest)
+	}
+	s.latest = now
 }
 
 // noteEvent takes the one line of an event, for the next receipt and the history.
@@ -406,6 +425,6 @@ func (c *client) checkReceipt(receipt string, body []byte) error {
 	if c.tap != "" && r.Release.Lane.Tap != c.tap {
 		return fault("a receipt from another link's tap")
 	}
-	c.covered, c.coveredAll = len(c.answer.Text), c.answer.HasUsage
+	c.covered, c.coveredAll = len(c.answer.Text), c.answer.HasUsage || c.api != nil && r.Finish.Complete()
 	return nil
 }

@@ -239,7 +239,7 @@ func (m *mux) upload(s *stream, a *arrival) {
 		field(":method", "POST")
 		field(":scheme", s.url.Scheme)
 		field(":authority", s.url.Host)
-		field(":path", "/v1/chat/completions")
+		field(":path", s.api.urlPath())
 		field("authorization", "Bearer tenant-"+strconv.Itoa(a.tenant))
 		field("content-type", "application/json")
 		field("content-length", strconv.Itoa(len(body)))

@@ -52,6 +52,7 @@ type Config struct {
 	Seed     uint64
 
 	Model        string  // default nano
+	API          string  // default chat; see apis
 	Unstreamed   float64 // share of requests; 0.2 in the reference load
 	Features     float64 // share of requests with tools, reasoning, images and so on; 0 in the reference load
 	PromptScale  float64 // how many times as long as the reference load's the prompts are; default 1
@@ -111,6 +112,7 @@ func (c *Config) Threads() int {
 // A generator is the state of one run.
 type generator struct {
 	Config
+	api *otherAPI // nil for chat completions
 
 	ctx     context.Context
 	stopped func() time.Time // when the run was interrupted; to be called only once ctx has ended
@@ -142,6 +144,10 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	case !(c.PromptScale >= 0 && c.PromptScale <= maxPromptScale):
 		return nil, fmt.Errorf("the prompts' scale must be from 0 to %d", maxPromptScale)
 	}
+	api, err := c.chooseAPI()
+	if err != nil {
+		return nil, err
+	}
 	c.Model = cmp.Or(c.Model, "nano")
 	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
 	c.AgentPause = cmp.Or(c.AgentPause, DefaultAgentPause)
@@ -156,7 +162,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	// while, and that must not count as a delay of the servers.
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	g := &generator{Config: c, ctx: running, stopped: sync.OnceValue(time.Now)}
+	g := &generator{Config: c, api: api, ctx: running, stopped: sync.OnceValue(time.Now)}
 	defer context.AfterFunc(ctx, func() { g.stopped(); stop() })()
 	if c.History != nil {
 		g.history = bufio.NewWriterSize(c.History, 1<<20)

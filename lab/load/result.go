@@ -96,7 +96,7 @@ type sample struct {
 	first, gap, total time.Duration
 	unsent            time.Duration // until a client took it up
 	latest            time.Duration // when text last arrived; like first and total, since the request was due
-	stream            bool
+	stream, begun     bool
 }
 
 func (c *Counts) count(o outcome) {
