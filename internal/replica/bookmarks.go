@@ -45,7 +45,7 @@ func (g *guard) makeBookmark(ctx context.Context, state rules.State) error {
 		return nil
 	}
 	var next *recovery.Bookmark
-	sizes := g.lanes.Sizes()
+	sizes := g.lanes.Released() // A tap that loses power may lack the others, and no client misses them.
 	g.change(func(state rules.State) (change kv.Txn) {
 		next, change = state.NextBookmark(func(id wire.LaneID) uint64 { return sizes[id] })
 		return change

@@ -159,6 +159,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A site that was restored from a backup got a clean dossier](restored-site-gets-a-clean-dossier.md)
 - [A lying replica could hide a second genesis](liar-hides-a-second-genesis.md)
 - [Restoring every replica and tap by two seconds lost records, and still passed](short-restore-passes.md)
+- [A record that no client had got was reported as lost](unreleased-record-called-lost.md)
 - [A restore lost an order, a note or an exhibit that had just been confirmed](restore-loses-confirmed-facts.md)
 - [Three replicas on copies of their last seconds decided a slot again](three-old-copies-decide-again.md)
 - [After a power cut, one dead replica kept every link down](power-cut-with-a-dead-replica.md)

@@ -91,6 +91,28 @@ func TestAPowerCutNeverLooksLikeARestore(t *testing.T) {
 	})
 }
 
+// The tap's disk is slower than the replicas', so they hold records that it has not synced, and that no client has got.
+func TestRecordsThatATapNeverReleasedAreNotReportedAsLost(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=12s", "--policy=probe=1000h")
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll("replica")
+		answers := c.Chat(2)
+		time.Sleep(time.Second)
+		c.HangDisk("tap-0")
+		time.Sleep(300 * time.Millisecond) // for a heartbeat
+		c.Crash("tap-0")
+		c.MendDisk("tap-0")
+		time.Sleep(2 * time.Second)
+		restore()
+		c.Restart("replica", "tap-0")
+		c.WaitClosed(1)
+		c.WantSealed(answers...)
+		c.wantNoRecordsLost("every released record came back")
+	})
+}
+
 // The replicas are restored in the very moment of the confirmation, and one node alone has a current disk.
 func TestNoRestoreLosesAConfirmedOrderOrNote(t *testing.T) {
 	longUnderRace(t)

@@ -194,6 +194,7 @@ type Batch struct {
 	Head          []byte                 `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
 	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Records       []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	Released      uint64                 `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"` // how many of the lane's records are safe, so that the tap may have released their text
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +248,13 @@ func (x *Batch) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Batch) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
 }
 
 type Ack struct {
@@ -1451,6 +1459,7 @@ type Lane struct {
 	Pruned        uint64                 `protobuf:"varint,4,opt,name=pruned,proto3" json:"pruned,omitempty"`                     // records below this index have expired
 	SilentNs      int64                  `protobuf:"varint,5,opt,name=silent_ns,json=silentNs,proto3" json:"silent_ns,omitempty"` // for how long the replica has not heard from the lane's tap
 	Unheard       bool                   `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`                   // it has not since it began to listen, so the tap may have been silent for longer
+	Released      uint64                 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`                 // the most that the tap has said in a Batch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1534,13 @@ func (x *Lane) GetUnheard() bool {
 		return x.Unheard
 	}
 	return false
+}
+
+func (x *Lane) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
 }
 
 // RecordRange is consecutive records, with the proof that ties them to a head. See logstore.RecordRange.
@@ -1833,11 +1849,12 @@ var File_core_proto_lanepb_lane_proto protoreflect.FileDescriptor
 
 const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/lanepb/lane.proto\x12\ftapseal.lane\"I\n" +
+	"\x1ccore/proto/lanepb/lane.proto\x12\ftapseal.lane\"e\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\fR\arecords\"\xb4\x01\n" +
+	"\arecords\x18\x03 \x01(\fR\arecords\x12\x1a\n" +
+	"\breleased\x18\x04 \x01(\x04R\breleased\"\xb4\x01\n" +
 	"\x03Ack\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.tapseal.lane.Ack.StatusR\x06status\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\"\n" +
@@ -1948,14 +1965,15 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\"2\n" +
 	"\x06LaneID\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x93\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xaf\x01\n" +
 	"\x04Lane\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x16\n" +
 	"\x06pruned\x18\x04 \x01(\x04R\x06pruned\x12\x1b\n" +
 	"\tsilent_ns\x18\x05 \x01(\x03R\bsilentNs\x12\x18\n" +
-	"\aunheard\x18\x06 \x01(\bR\aunheard\"g\n" +
+	"\aunheard\x18\x06 \x01(\bR\aunheard\x12\x1a\n" +
+	"\breleased\x18\a \x01(\x04R\breleased\"g\n" +
 	"\vRecordRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x14\n" +

@@ -51,6 +51,7 @@ type Sender struct {
 	base      uint64              // the index of the first record in records
 	records   []byte              // encoded, wire.RecordSize bytes each
 	committed uint64              // how many records a majority has synced
+	released  uint64              // how many of those need not wait for the tap's own disk either; the Writer sets it
 	batches   []batch             // the last committed batch (at first an empty one), then every later batch
 	gathering time.Duration       // when the first record that is in no batch yet was added
 	fenced    bool
@@ -182,7 +183,7 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	}
 	last := len(s.batches) - 1
 	if f.probing {
-		return &pb.Batch{Head: s.batches[last].head, From: s.signed()}
+		return &pb.Batch{Head: s.batches[last].head, From: s.signed(), Released: s.released}
 	}
 	// Stop at an earlier head if the latest one would make the message too large.
 	for last > 0 && s.batches[last-1].size > f.next && s.batches[last].size > f.next+s.limits.Batch {
@@ -190,7 +191,8 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	}
 	from, b := f.next, s.batches[last]
 	f.next = b.size
-	return &pb.Batch{Head: b.head, From: from, Records: s.records[(from-s.base)*wire.RecordSize : (b.size-s.base)*wire.RecordSize]}
+	records := s.records[(from-s.base)*wire.RecordSize : (b.size-s.base)*wire.RecordSize]
+	return &pb.Batch{Head: b.head, From: from, Records: records, Released: s.released}
 }
 
 // Ack processes replica i's answer to the oldest batch in flight to it. core/proto/lanepb/lane.proto defines

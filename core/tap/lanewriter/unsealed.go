@@ -56,6 +56,19 @@ func (u *Unsealed) patience(lane wire.LaneID, size uint64) (time.Duration, <-cha
 	return diskPatience - time.Since(u.unsynced), u.progress.Next()
 }
 
+// spares returns how many of a lane's committed records need not wait for the disk.
+func (u *Unsealed) spares(lane wire.LaneID, committed uint64) uint64 {
+	if left, _ := u.patience(lane, committed); left <= 0 {
+		return committed
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.synced.claim.Lane != lane {
+		return 0
+	}
+	return min(u.synced.from, committed)
+}
+
 // A run is some consecutive batches of one lane. In the file it is a runStart, and then the batches.
 type run struct {
 	runStart

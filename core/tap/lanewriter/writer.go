@@ -209,6 +209,7 @@ func (w *Writer) InStep() (n int) {
 // send posts every batch that is due. Posting never blocks, but a stream's queue stays short, because the
 // sender allows only a few unanswered batches to each replica. The caller holds mu.
 func (w *Writer) send(now time.Duration) {
+	w.sender.released = max(w.sender.released, w.keep.spares(w.sender.lane, w.sender.committed))
 	for i, s := range w.streams {
 		for s.conn != nil && w.sender.due(i, now) {
 			s.conn.Post(w.sender.Next(i, now))

@@ -60,6 +60,7 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 		sleep.Wake(inc.behind)
 		return &pb.Ack{Status: pb.Ack_BEHIND, Size: out.Have}, nil
 	}
+	inc.logStore.RaiseReleased(head.Lane, batch.Released)
 	inc.counters.batches.Add(1)
 	inc.counters.records.Add(head.Size - batch.From)
 	return &pb.Ack{Status: pb.Ack_HELD, Size: head.Size}, nil

@@ -65,6 +65,9 @@ func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 		}
 		s.Flags = inc.believeFlags(s.Head.Lane, s.Flags)
 		now := inc.logStore.RaiseFlags(s.Head.Lane, s.Flags)
+		if !inc.ready() { // Later it has the tap's own word, which a liar could only overstate.
+			inc.logStore.RaiseReleased(s.Head.Lane, min(s.Released, s.Head.Size))
+		}
 		expired = expired || now.Pruned != was.Pruned || now.Gone() != was.Gone()
 	}
 	if expired {

@@ -237,6 +237,9 @@ func (s *Store) TakeBack(head *wire.Head, records []byte) (sound bool, _ error) 
 		inc.fenceIfForked(out.Fork)
 		return false, nil
 	}
+	if out.Held { // The tap has kept them, so it may have released them.
+		inc.logStore.RaiseReleased(head.Lane, head.Size)
+	}
 	return true, cmp.Or(inc.noteDamage(err), inc.logStore.Sync())
 }
 
@@ -270,6 +273,20 @@ func (s *Store) Sizes() map[wire.LaneID]uint64 {
 		return nil
 	}
 	return inc.sizes()
+}
+
+// Released is like Sizes, but counts only the records whose text a client may have got, by the tap's word.
+func (s *Store) Released() map[wire.LaneID]uint64 {
+	inc, err := s.ready()
+	if err != nil {
+		return nil
+	}
+	released := map[wire.LaneID]uint64{}
+	for _, id := range inc.logStore.Lanes() {
+		state, _ := inc.logStore.Lane(id)
+		released[id] = min(state.Released, state.Head.Size)
+	}
+	return released
 }
 
 // Sync makes all those records durable.

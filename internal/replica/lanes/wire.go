@@ -31,7 +31,7 @@ func parseID(id *pb.LaneID) wire.LaneID {
 }
 
 func wireState(s logstore.State) *pb.Lane {
-	l := &pb.Lane{Head: wire.Marshal(&s.Head), Fenced: s.Fenced, Pruned: s.Pruned}
+	l := &pb.Lane{Head: wire.Marshal(&s.Head), Fenced: s.Fenced, Pruned: s.Pruned, Released: s.Released}
 	if s.End != nil {
 		l.End = wire.Marshal(s.End)
 	}
@@ -42,7 +42,7 @@ func parseStates(lanes []*pb.Lane) ([]logstore.State, error) {
 	states := make([]logstore.State, len(lanes))
 	for i, l := range lanes {
 		s := &states[i]
-		s.Fenced, s.Pruned = l.Fenced, l.Pruned
+		s.Fenced, s.Pruned, s.Released = l.Fenced, l.Pruned, l.Released
 		err := wire.Unmarshal(l.Head, &s.Head)
 		if err == nil && len(l.End) > 0 {
 			s.End, err = parseHead(l.End)

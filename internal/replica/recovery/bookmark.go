@@ -39,7 +39,7 @@ func (d *Debt) Code(c *canon.Coder) {
 	c.U64(&d.Epoch)
 }
 
-// A LaneEnd says how many records of a lane a replica had.
+// A LaneEnd says how many records of a lane a replica had, of those that the tap had released.
 type LaneEnd struct {
 	Lane wire.LaneID
 	Tag  wire.LaneTag // since a tap that was restored too uses the lane's number again

@@ -10,7 +10,7 @@ import (
 type entry struct {
 	kind     kind
 	lane     wire.LaneID
-	at       uint64     // in a recordsEntry, the first record's index; in a tailEntry, the tile's number
+	at       uint64     // in a recordsEntry, the first record's index; in a tailEntry, the tile's number; in a releasedEntry, the count
 	data     []byte     // the records, or the last partial tile
 	head     *wire.Head // in a recordsEntry or tailEntry, the lane's new head, or nil if it is unchanged
 	flags    Flags
@@ -27,11 +27,12 @@ const (
 	retireEntry               // this lane and all its tap's earlier ones are forgotten
 	metadataEntry             // the store has this metadata
 	unusedEntry               // the store is an unused genesis, or is not
+	releasedEntry             // the lane's tap has released so many records
 )
 
 // code encodes or decodes an entry, depending on the direction of c (see package canon).
 func (e *entry) code(c *canon.Coder) {
-	canon.Enum(c, &e.kind, unusedEntry)
+	canon.Enum(c, &e.kind, releasedEntry)
 	if e.kind == unusedEntry { // Data formats 4 and 5 have any number but 0 for "unused", and a list that is no longer needed.
 		var unused uint64
 		if e.unused {
@@ -60,6 +61,8 @@ func (e *entry) code(c *canon.Coder) {
 		c.Bool(&e.flags.Fenced)
 		c.U64(&e.flags.Pruned)
 		canon.Optional(c, &e.flags.End, CodeHead)
+	case releasedEntry:
+		c.U64(&e.at)
 	}
 }
 

@@ -266,7 +266,7 @@ func (s *Store) replay(e *entry) error {
 		defer l.mu.Unlock()
 		if e.kind == recordsEntry {
 			defer l.noteEarlier(l.Head)
-		} else { // The lane was settled before any other entry was made.
+		} else if e.kind != releasedEntry { // The lane was settled before any other entry was made.
 			l.earlier = nil
 		}
 		return s.apply(l, e)
@@ -312,6 +312,7 @@ func (s *Store) writeSnapshot(generation uint64, beforeCommit func() error) erro
 		}
 		add(entry{kind: flagsEntry, lane: id, flags: state.Flags})
 		add(entry{kind: tailEntry, lane: id, at: tree.Size() / tile.Records, data: tree.Tail(), head: &state.Head})
+		add(entry{kind: releasedEntry, lane: id, at: state.Released})
 	}
 	for _, last := range s.Retired() {
 		add(entry{kind: retireEntry, lane: last})

@@ -58,6 +58,9 @@ func (m Flags) Gone() bool { return m.End != nil && m.Pruned >= m.End.Size }
 type State struct {
 	Head wire.Head // the highest head whose records the store holds; never beyond End
 	Flags
+
+	// Released is how many records the tap has said that it may have released the text of. It only rises.
+	Released uint64
 }
 
 // A Store holds the lanes of one replica. It is safe for concurrent use.
@@ -246,6 +249,15 @@ func (s *Store) RaiseFlags(id wire.LaneID, m Flags) State {
 	return l.State
 }
 
+// RaiseReleased raises a lane's [State.Released].
+func (s *Store) RaiseReleased(id wire.LaneID, released uint64) {
+	l := s.lockUnsettled(id)
+	defer l.mu.Unlock()
+	if released > l.Released && l.End == nil {
+		s.change(l, &entry{kind: releasedEntry, at: released})
+	}
+}
+
 // change applies an entry (entry.go) to a locked lane, and journals it.
 func (s *Store) change(l *lane, e *entry) {
 	e.lane = l.id
@@ -261,6 +273,9 @@ func (s *Store) change(l *lane, e *entry) {
 func (s *Store) apply(l *lane, e *entry) error {
 	tree := l.tree
 	switch e.kind {
+	case releasedEntry:
+		l.Released = max(l.Released, e.at)
+		return nil
 	case flagsEntry:
 		l.Flags = e.flags
 		if l.Gone() {
