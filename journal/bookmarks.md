@@ -47,7 +47,7 @@ An exhibit waits only for those in touch, or their absence would hide a violatio
 A replica that helps to begin a history draws an origin, and stops if it is shown its own signature on another. [That was rejected once](reminders.md#naming-the-founders), because empty disks would draw none. They now do, unless two of their sources have a history that has served.
 While any disk remembers, an unused genesis beside a past simply counts as a lost disk.
 
-A vault keeps only a majority's milestones. If only vaults remember, those three replicas stop, and the fourth is left without a majority.
+A vault keeps no bookmarks. Before the first seal it therefore keeps [every replica's milestone](bugs/liar-hides-a-second-genesis-from-vaults.md), and not only a majority's.
 
 ## Three without the fourth
 

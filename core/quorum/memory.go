@@ -92,9 +92,13 @@ func (m *Memory) IsConfirmed() bool {
 }
 
 // IsNews reports whether a reminder, if it is sound, proves more than one that is kept.
+//
+// Before the first seal, a further signer counts as more. Only origins can then tell two histories apart, which takes two
+// honest signers (see [wire.Reminder.IsForeignTo]), and two bare majorities may share just one of those and a liar.
 func IsNews(r, kept *wire.Reminder) bool {
 	was := kept.Reach()
-	return !r.IsEmpty() && r.Permit == nil && r.Reach().Covers(was) && (r.Reach() != was || kept.IsEmpty())
+	moreSigners := was.Sealed == 0 && len(r.Milestones) > len(kept.Milestones)
+	return !r.IsEmpty() && r.Permit == nil && r.Reach().Covers(was) && (r.Reach() != was || kept.IsEmpty() || moreSigners)
 }
 
 // Lost returns an error that wraps [ErrHistoryLost] while two replicas give one. One could be lying.
@@ -191,11 +195,11 @@ func (m *Memory) hear(replica string, era int, reply *pb.Reminded, err error) {
 	for _, least := range m.heard {
 		r := new(wire.Reminder)
 		for _, name := range slices.Sorted(maps.Keys(m.heard)) {
-			if m.heard[name].Covers(least.Reach) && len(r.Milestones) < a.Majority() {
+			if m.heard[name].Covers(least.Reach) && (len(r.Milestones) < a.Majority() || least.Sealed == 0) {
 				r.Milestones = append(r.Milestones, m.heard[name])
 			}
 		}
-		if len(r.Milestones) == a.Majority() && IsNews(r, m.kept) {
+		if len(r.Milestones) >= a.Majority() && IsNews(r, m.kept) {
 			m.kept = r
 		}
 	}

@@ -54,8 +54,8 @@ func (m *Milestone) Body(c *canon.Coder) {
 	c.Require(m.Settled <= m.Sealed, "an epoch is settled before it is sealed")
 }
 
-// A Reminder holds a majority's milestones, a published seal, or both. Once shared it is never changed.
-// The zero value is that of a node which remembers nothing.
+// A Reminder holds a majority's milestones, a published seal, or both. Before the first seal it holds every replica's
+// milestone that it can. Once shared it is never changed. The zero value is that of a node which remembers nothing.
 type Reminder struct {
 	Milestones []Milestone // in the order of their signers
 	Seal       *Published
@@ -135,8 +135,8 @@ func (m *Milestone) Disowns(origins ...uint64) bool {
 
 // Verify checks the signatures, and returns a with those of the reminder's amendments that they needed.
 func (r *Reminder) Verify(a *Accord) (needed *Accord, _ error) {
-	if n := len(r.Milestones); n > 0 && n != a.Majority() {
-		return nil, errors.New("a reminder needs the milestones of exactly a majority")
+	if n := len(r.Milestones); n > 0 && n < a.Majority() {
+		return nil, errors.New("a reminder needs the milestones of a majority")
 	}
 	needed = a
 	verify := func(s Statement, version Hash) error {

@@ -158,6 +158,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A tap that was paused across a restore stopped for good](paused-tap-stops-after-a-restore.md)
 - [A site that was restored from a backup got a clean dossier](restored-site-gets-a-clean-dossier.md)
 - [A lying replica could hide a second genesis](liar-hides-a-second-genesis.md)
+- [A lying replica could hide a second genesis that only vaults remembered](liar-hides-a-second-genesis-from-vaults.md)
 - [Restoring every replica and tap by two seconds lost records, and still passed](short-restore-passes.md)
 - [A record that no client had got was reported as lost](unreleased-record-called-lost.md)
 - [A restore lost an order, a note or an exhibit that had just been confirmed](restore-loses-confirmed-facts.md)

@@ -85,3 +85,53 @@ func TestALiarCannotHideASecondGenesisBehindAnOldLane(t *testing.T) {
 		}
 	})
 }
+
+// The liar signs one origin in both histories, so only two honest replicas' milestones can tell them apart. The vault and the
+// tap must each have every replica's, since two majorities may share just the liar and one other.
+func TestALiarCannotHideASecondGenesisFromAVault(t *testing.T) {
+	longUnderRace(t)
+	for name, test := range map[string]struct{ first, second string }{
+		"one is late for the first":       {first: "replica-1"},
+		"one is late for the second":      {second: "replica-1"},
+		"another is late for the second":  {second: "replica-2"},
+		"the last is late for the second": {second: "replica-3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.New(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=60s", "--policy=probe=1000h")
+				c.Wrap("replica-0", func(daemon.Role) daemon.Role {
+					return replica.Options{BeforeSigning: func(s wire.Statement) {
+						if m, ok := s.(*wire.Milestone); ok && m.Disowns(1) {
+							m.Origins = []uint64{1}
+						} else if ok { // It is checking whether a milestone is its own, and would stop itself.
+							m.Origins = nil
+						}
+					}}.Run
+				})
+				// A replica that the tap hears late has helped to found the history all the same.
+				start := func(late string, names ...string) {
+					if late != "" {
+						c.Partition([]string{late}, []string{"tap-0"})
+					}
+					c.Restart(names...)
+					time.Sleep(5 * time.Second)
+					c.Heal()
+				}
+				start(test.first, c.Names()...)
+				c.WaitReady(c.Names()...)
+				c.Chat(5)
+				time.Sleep(4 * time.Second)
+				c.Kill(c.Names()...)
+				c.WipeToGenesis("replica")
+				c.Wipe("office", "checker", "tap-0")
+				start(test.second, c.Names()...)
+				time.Sleep(15 * time.Second)
+				for _, name := range c.Names("replica")[1:] {
+					if err := c.Ready(name); !strings.Contains(fmt.Sprint(err), "was run a second time") {
+						t.Errorf("%s has not stopped: %v", name, err)
+					}
+				}
+			})
+		})
+	}
+}

@@ -107,8 +107,7 @@ func TestASecondGenesisOnEveryReplicaHidesNoLossInTheFirstEpoch(t *testing.T) {
 						stopped++
 					}
 				}
-				// A vault keeps no bookmarks, and only a majority's milestones. The other replica is then left alone.
-				if stopped < 3 || stopped < 4 && !slices.Contains(test.killed, "vault-0") {
+				if stopped < 4 {
 					t.Fatalf("only %d replicas say why they have stopped", stopped)
 				}
 			})
