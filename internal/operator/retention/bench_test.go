@@ -15,7 +15,7 @@ import (
 // turns, since a real one finds nothing in the processor's caches either.
 func BenchmarkPacedFrames(b *testing.B) {
 	const links, open, turns, tokens = 16, 3750, 3, 200
-	c := &Client{flushTimer: time.NewTimer(0), ctx: b.Context(), self: nodetest.New(b, nil).Self("gateway-0")}
+	c := &Client{ctx: b.Context(), self: nodetest.New(b, nil).Self("gateway-0")}
 	valve, random := NewValve(c), rand.New(rand.NewPCG(1, 2))
 	text := make([]byte, 1<<9)
 	for i := range text {

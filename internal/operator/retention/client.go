@@ -18,7 +18,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -71,13 +70,8 @@ type Client struct {
 	memoryMu sync.Mutex     // taken after extents.mu
 	memory   []shard.Extent // the latest of each stream, even of a connection that has ended; least recently changed first
 
-	encoding   atomic.Int32 // how many frames are being encoded; see beginFrame
-	frameReady atomic.Bool  // some frame is waiting for those
-	flushTimer *time.Timer  // ends that wait
-	largeDue   atomic.Bool  // see flushLarge
-	busy       atomic.Bool  // during the last tick, text arrived faster than quietRate
-
-	largeSent atomic.Pointer[time.Time] // when flushLarge last sent shards
+	flushing
+	busy atomic.Bool // during the last tick, text arrived faster than quietRate
 
 	fastUntil atomic.Int64 // the last tick for which CompressFast has made it busy too
 
@@ -125,7 +119,6 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	c.refusal.Store(&ErrTooFewVaults)
 	c.ring.Store(new(ring))
 	c.currentRing()
-	c.flushTimer = time.AfterFunc(0, c.flushFrames)
 	go c.run()
 	go c.followPeers()
 
@@ -344,57 +337,11 @@ func (c *Client) updateRefusal() {
 	}
 }
 
-// beginFrame notes that a frame is being encoded, and returns the function to call when its shards are queued.
-//
-// A gateway's busy connections all pass in their frames at the same moment. The shards are sent when the last of
-// those frames is ready, so that each vault gets one message and needs one fsync. A frame waits at most a millisecond
-// for a slower one.
-func (c *Client) beginFrame() (end func()) {
-	c.encoding.Add(1)
-	return func() {
-		if c.encoding.Add(-1) == 0 {
-			c.flushTimer.Stop()
-			c.flushFrames()
-		} else if !c.frameReady.Swap(true) {
-			c.flushTimer.Reset(time.Millisecond)
-		}
-	}
-}
-
-func (c *Client) flushFrames() {
-	c.frameReady.Store(false)
-	c.flush()
-}
-
-// flush sends the queued shards to every vault, except those of large requests.
-func (c *Client) flush() {
+// Flush sends the queued shards to every vault, except those of large requests.
+func (c *Client) Flush() {
 	for _, v := range c.ring.Load().vaults {
 		v.flush()
 	}
-}
-
-// largeRound is how often the shards of large requests are sent. Engines read the prompts meanwhile, so answers
-// seldom wait for that. Gateways whose clocks agree share the vaults' syncs, midway between those of their frames.
-const largeRound = 4 * time.Millisecond
-
-// flushLarge has the queued shards of large requests sent in the next round. If it has sent none for a whole
-// round, there are too few to wait for, and they go at once: see journal/agents-tail.md.
-func (c *Client) flushLarge() {
-	if c.largeDue.Swap(true) {
-		return
-	}
-	go func() {
-		if last := c.largeSent.Load(); last != nil && time.Since(*last) < largeRound {
-			sleep.Precisely(largeRound - (time.Duration(time.Now().UnixNano())+largeRound/2)%largeRound)
-		}
-		c.largeSent.Store(new(time.Now()))
-		c.largeDue.Store(false)
-		for _, v := range c.ring.Load().vaults {
-			if q := v.queueFor(true); q.awaited() { // End marks alone would cost a message and a sync for each request.
-				q.flush()
-			}
-		}
-	}()
 }
 
 // addUnconfirmed counts bytes that have begun, or ceased, to wait for the vaults.

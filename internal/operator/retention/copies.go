@@ -159,5 +159,5 @@ func (w *Writer) queueCopies(blocks []*copyBlock) {
 		s.flushBlock(b.conf)
 		s.release()
 	}
-	w.client.flush()
+	w.client.Flush()
 }

@@ -23,7 +23,7 @@ type Held struct {
 
 // NewValve returns a valve in front of a client.
 func NewValve(real *Client) *Valve {
-	c := &Client{flushTimer: time.NewTimer(0), ctx: real.ctx, self: real.self}
+	c := &Client{ctx: real.ctx, self: real.self}
 	v := &Valve{Client: c, real: real, queue: &vaultQueue{client: c, ctx: real.ctx}}
 	v.queue.health.Store(int32(hasSpace))
 	c.refusal.Store(new(error))
@@ -50,7 +50,7 @@ func (v *Valve) CopiesPending() int { return int(v.Client.copying.Load()) }
 func (h Held) Store() error {
 	c, conf := h.valve.real, new(sequence).add()
 	c.queue(c.choosePlacement(), [][]byte{h.shard}, conf)
-	c.flush()
+	c.Flush()
 	return conf.Wait(c.ctx)
 }
 

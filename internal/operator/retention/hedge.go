@@ -224,7 +224,7 @@ func (h *hedge) beginTwin(p placement) {
 		h.writeTwin(b)
 	}
 	h.client.twins.Add(1)
-	h.client.flush()
+	h.client.Flush()
 	h.client.flushLarge()
 }
 

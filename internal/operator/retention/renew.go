@@ -76,7 +76,7 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 	}
 	conf := w.sequence.add()
 	conf.resolve(failure)
-	w.client.flush() // Earlier blocks of requests may be waiting for a frame.
+	w.client.Flush() // Earlier blocks of requests may be waiting for a frame.
 	return begun, conf
 }
 

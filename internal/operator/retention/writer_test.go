@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
@@ -14,7 +13,7 @@ import (
 )
 
 func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
-	c := &Client{flushTimer: time.NewTimer(0), ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
+	c := &Client{ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
 	c.refusal.Store(new(error))
 	c.ring.Store(&ring{accord: c.self.Accord(), codes: shard.CodesFor(1, false), vaults: []*vaultQueue{{client: c, ctx: t.Context()}}})
 	w := c.Writer(link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
@@ -56,7 +55,7 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 }
 
 func TestRequestsAreRefusedWhileTheVaultsAreFarBehind(t *testing.T) {
-	c := &Client{flushTimer: time.NewTimer(0), ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
+	c := &Client{ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
 	c.refusal.Store(new(error))
 	slow := &vaultQueue{client: c, ctx: t.Context()}
 	c.ring.Store(&ring{accord: c.self.Accord(), codes: shard.CodesFor(1, false), vaults: []*vaultQueue{slow}})

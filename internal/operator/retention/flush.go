@@ -1,0 +1,69 @@
+package retention
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/core/sleep"
+)
+
+// This file decides when the queued shards are sent.
+
+// flushing is a [Client]'s state for that.
+type flushing struct {
+	encoding   atomic.Int32 // how many frames are being encoded; see beginFrame
+	frameReady atomic.Bool  // some frame is waiting for those
+	flushTimer *time.Timer  // ends that wait
+	timerMade  sync.Once
+
+	largeDue  atomic.Bool               // see flushLarge
+	largeSent atomic.Pointer[time.Time] // when flushLarge last sent shards
+}
+
+// beginFrame notes that a frame is being encoded, and returns the function to call when its shards are queued.
+//
+// A gateway's busy connections all pass in their frames at the same moment. The shards are sent when the last of
+// those frames is ready, so that each vault gets one message and needs one fsync. A frame waits at most a millisecond
+// for a slower one.
+func (c *Client) beginFrame() (end func()) {
+	c.timerMade.Do(func() { c.flushTimer = time.AfterFunc(0, c.flushFrames) })
+	c.encoding.Add(1)
+	return func() {
+		if c.encoding.Add(-1) == 0 {
+			c.flushTimer.Stop()
+			c.flushFrames()
+		} else if !c.frameReady.Swap(true) {
+			c.flushTimer.Reset(time.Millisecond)
+		}
+	}
+}
+
+func (c *Client) flushFrames() {
+	c.frameReady.Store(false)
+	c.Flush()
+}
+
+// largeRound is how often the shards of large requests are sent. Engines read the prompts meanwhile, so answers
+// seldom wait for that. Gateways whose clocks agree share the vaults' syncs, midway between those of their frames.
+const largeRound = 4 * time.Millisecond
+
+// flushLarge has the queued shards of large requests sent in the next round. If it has sent none for a whole
+// round, there are too few to wait for, and they go at once: see journal/agents-tail.md.
+func (c *Client) flushLarge() {
+	if c.largeDue.Swap(true) {
+		return
+	}
+	go func() {
+		if last := c.largeSent.Load(); last != nil && time.Since(*last) < largeRound {
+			sleep.Precisely(largeRound - (time.Duration(time.Now().UnixNano())+largeRound/2)%largeRound)
+		}
+		c.largeSent.Store(new(time.Now()))
+		c.largeDue.Store(false)
+		for _, v := range c.ring.Load().vaults {
+			if q := v.queueFor(true); q.awaited() { // End marks alone would cost a message and a sync for each request.
+				q.flush()
+			}
+		}
+	}()
+}
