@@ -157,6 +157,11 @@ func (q *Request) CheckFeatures(m *wire.Model) *Error {
 					"Leave that out, or choose another model.", m.Name, use.what, param, use.feature)}
 		}
 	}
+	if m.SamplesByBatch(q.Temperature, q.TopP, q.TopK) {
+		return &Error{Status: 400, Code: "unsupported_by_model", Param: "top_p", Message: fmt.Sprintf(
+			"The model %s cannot take this top_p until its operator declares it again: under the profile that it has, "+
+				"the answer could not be audited. Leave top_p out, or choose another model.", m.Name)}
+	}
 	if q.continues && !m.ContinuesMessages() {
 		return &Error{Status: 400, Code: "unsupported_by_model", Param: "messages", Message: fmt.Sprintf(
 			"The model %s does not support assistant message prefill: its engine would begin a new message, and not continue "+

@@ -234,6 +234,31 @@ func TestAModelIsAskedOnlyForWhatItsProfileAccepts(t *testing.T) {
 	}
 }
 
+func TestTopPIsRefusedWhereAnHonestAnswerMightNotReplay(t *testing.T) {
+	for _, c := range []struct {
+		engine, build, fields string
+		refused               bool
+	}{
+		{"vllm/3", "0.33.0", `"top_p":0.9`, true},
+		{"vllm", "0.33.0", `"top_p":0.9,"top_k":50000`, true},
+		{"vllm/2", "0.36.0", `"top_p":0.9,"top_k":40`, true},
+		{"vllm/3", "0.33.0", `"top_p":0.9,"top_k":40`, false},
+		{"vllm/3", "0.33.0", `"top_p":0.9,"temperature":0`, false},
+		{"vllm/3", "0.33.0", `"top_p":1`, false},
+		{"vllm/3", "0.32.0+cpu", `"top_p":0.9`, false},
+		{"vllm/4", "0.33.0", `"top_p":0.9`, false},
+	} {
+		q, err := Parse(Chat{}, []byte(with(c.fields)), MaxTokens)
+		if err != nil {
+			t.Fatal(err)
+		}
+		e := q.CheckFeatures(&wire.Model{Profile: wire.Profile{Engine: c.engine, Build: c.build, Accepts: wire.Features}})
+		if (e != nil) != c.refused || e != nil && e.Param != "top_p" {
+			t.Errorf("%+v: %v", c, e)
+		}
+	}
+}
+
 func TestAChatTemplateGetsOnlyTheVariablesThatTheProfileNames(t *testing.T) {
 	m := &wire.Model{Profile: wire.Profile{Accepts: []wire.Feature{wire.EnableThinking, wire.TemplateKwarg + "budget"}}}
 	for kwargs, allowed := range map[string]bool{

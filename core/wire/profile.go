@@ -128,6 +128,21 @@ func (p *Profile) ContinuesMessages() bool {
 	return engine == "stand-in" || engine == "llama.cpp" && version >= 3
 }
 
+// SamplesByBatch reports whether an answer with these settings could depend on its batch, so that an honest one would not replay.
+// That is so of top_p on vLLM for GPUs, under the dialects before the fourth. See journal/gpu-recipe.md.
+func (p *Profile) SamplesByBatch(temperature, topP float32, topK uint32) bool {
+	if topP == 1 || topP == 0 || temperature == 0 || !slices.Contains([]string{"vllm", "vllm/2", "vllm/3"}, p.Engine) {
+		return false
+	}
+	var major, minor int
+	_, err := fmt.Sscanf(p.Build, "%d.%d", &major, &minor)
+	oneKernel := err == nil && major == 0 && minor < 36 && 0 < topK && topK < SmallVocabulary
+	return !oneKernel && !strings.Contains(p.Build, "+cpu")
+}
+
+// SmallVocabulary is the size of Llama 2's. No model in wide use has fewer tokens.
+const SmallVocabulary = 32000
+
 // NumberFormat returns what follows [Numbers], or "".
 func (p *Profile) NumberFormat() string { return p.after(Numbers) }
 

@@ -207,8 +207,8 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 func warnOfEarlierDialects(models []wire.Model) {
 	for _, m := range models {
 		if engine.LacksRemedyForTopP(&m.Profile) {
-			fmt.Fprintf(os.Stderr, "The accord declares %q as %s, under which top_p depends on the batch on GPUs. This check is of %s, "+
-				"so a pass holds only once the model is declared again: see docs/operate/models.md.\n", m.Name, m.Engine, engine.VLLM)
+			fmt.Fprintf(os.Stderr, "The accord declares %q as %s, under which top_p depends on the batch on GPUs. This check is of %s. "+
+				"Requests with a top_p are refused until the model is declared again: see docs/operate/models.md.\n", m.Name, m.Engine, engine.VLLM)
 		}
 	}
 }

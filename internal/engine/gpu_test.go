@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -81,6 +82,35 @@ func TestTopPReplaysOnAQuietVLLMAsABusyOneServedIt(t *testing.T) {
 			if served, replayed := serve(t, m, x, nil, busy), replay(t, quiet, m, x); !slices.Equal(served.Metadata, replayed.Metadata) {
 				t.Errorf("with a top_k of %d, an honest answer is a mismatch", topK)
 			}
+		}
+	}
+}
+
+func TestAnEarlierProfileServesNothingThatDependsOnTheBatch(t *testing.T) {
+	quiet, busy := gpuVLLM{version: "0.33.0"}.start(t), gpuVLLM{version: "0.33.0", busy: true}.start(t)
+	m := describe(t, quiet)
+	m.Engine, m.Accepts = thirdVLLM, wire.Features
+	for topK, rejected := range map[uint32]bool{0: true, 40: false, gpuVocabulary: true} {
+		x := exchange(true)
+		x.TopP, x.TopK = 0.8, topK
+		served, replayed := serve(t, m, x, nil, busy), replay(t, quiet, m, x) // Past answers are replayed as they were.
+		if rejected != (served.Finish == wire.Rejected) || !rejected && !slices.Equal(served.Metadata, replayed.Metadata) {
+			t.Errorf("with a top_k of %d, it ends as %v, with %x, and replays with %x", topK, served.Finish, served.Metadata, replayed.Metadata)
+		}
+	}
+}
+
+func TestANameWithAnEarlierProfileAndALaterServesTopPByTheLater(t *testing.T) {
+	server := gpuVLLM{version: "0.33.0"}.start(t)
+	later := describe(t, server)
+	earlier := *later
+	earlier.Engine = thirdVLLM
+	to := routes{pools: map[wire.Hash][]*Pool{{1}: {newPool(t, &earlier, 0, server)}, {2}: {newPool(t, later, 0, server)}}}
+	for i := range 32 {
+		x := exchange(true)
+		x.TopP, x.Profile, x.OtherProfiles, x.Prompt = 0.8, wire.Hash{1}, []wire.Hash{{2}}, link.UserPrompt(fmt.Sprint(i))
+		if to.chooseProfile(x) != (wire.Hash{2}) {
+			t.Fatal("it chose the profile that rejects the request")
 		}
 	}
 }

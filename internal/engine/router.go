@@ -225,7 +225,9 @@ func (r *Router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 func (to *routes) chooseProfile(x *link.Exchange) wire.Hash {
 	return draw(x, append([]wire.Hash{x.Profile}, x.OtherProfiles...), func(profile wire.Hash) (_ uint64, weight float64) {
 		for _, pool := range to.poolsFor(x.Model, profile) {
-			weight += pool.weight()
+			if !pool.config.Model.SamplesByBatch(x.Temperature, x.TopP, x.TopK) {
+				weight += pool.weight()
+			}
 		}
 		if to.builtIn[profile] != nil {
 			weight = 1

@@ -241,6 +241,9 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 		return fmt.Errorf(`the profile of %s is not one that "tapseal engine profile" made`, t.model.Name)
 	}
 	if !t.replaying {
+		if t.model.SamplesByBatch(x.Temperature, x.TopP, x.TopK) {
+			return errNoRemedy
+		}
 		d = d.forGateway()
 	}
 	if link.HasTask(x.Prompt) {

@@ -16,7 +16,7 @@ func TestProfilesShareConversationsByTheWeightsOfTheirServers(t *testing.T) {
 	old, canary := wire.Hash{1}, wire.Hash{2}
 	to := routes{pools: map[wire.Hash][]*Pool{}}
 	for _, profile := range []wire.Hash{old, canary} {
-		to.pools[profile] = []*Pool{{fleet: newFleet(), members: []*member{{server: new(Server)}}}}
+		to.pools[profile] = []*Pool{{config: PoolConfig{Model: declared(VLLM)}, fleet: newFleet(), members: []*member{{server: new(Server)}}}}
 		to.pools[profile][0].members[0].inService.Store(new(target))
 	}
 	const conversations = 10_000

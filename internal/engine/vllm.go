@@ -37,18 +37,21 @@ func withTopK(x *link.Exchange, p *wire.Profile) *link.Exchange {
 	return &filtered
 }
 
-// LacksRemedyForTopP reports whether a profile of an earlier dialect lets clients send top_p to a vLLM that may run on GPUs.
-// What such a profile sends cannot change, since its past answers must replay.
+// What a profile of an earlier dialect sends cannot change, since its past answers must replay. So a gateway rejects the requests
+// that would need the remedy. Taps refuse them first, unless the model's name has a sound profile before that one.
+const errNoRemedy = brokenRule("under this profile, top_p depends on the batch; declare the model again")
+
+// LacksRemedyForTopP reports whether a profile accepts top_p, and must reject some requests that have it.
 func LacksRemedyForTopP(p *wire.Profile) bool {
-	return Serves(p) && dialects[p.Engine].owner == "vllm" && p.Engine != VLLM && slices.Contains(p.Accepts, wire.TopP) && !strings.Contains(p.Build, "+cpu")
+	return slices.Contains(p.Accepts, wire.TopP) && p.SamplesByBatch(1, 0.5, 0)
 }
 
 const (
 	// beyondVocabulary asks for a token that no model has. vLLM's refusal gives the size of the vocabulary.
 	beyondVocabulary = `{"task":{"max_tokens":1,"logit_bias":{"16777216":1}},` + probeChat
-	// smallVocabulary is taken for the size if a router hides that refusal. It is Llama 2's, and no model in wide use has fewer
-	// tokens. Too low a size only leaves out more of the least likely tokens.
-	smallVocabulary = 32000
+	// smallVocabulary is taken for the size if a router hides that refusal. Too low a size only leaves out more of the least
+	// likely tokens.
+	smallVocabulary = wire.SmallVocabulary
 )
 
 var vocabularySize = regexp.MustCompile(`Vocabulary size: ([1-9]\d{1,6})\b`)

@@ -8,6 +8,9 @@
 
 **Fix.** A new profile states the model's vocabulary, and each request with a `top_p` is given a `top_k` of one less. The check climbs through batches, filters and prompts. Profiles also gained a long known answer, a comparison of cached with cold, vLLM's parallel sizes and more of SGLang's flags. [The journal](../gpu-recipe.md) has the options.
 
-**Cost.** A default check generates about 95,000 more tokens, which by our estimate triples it. A profile of `vllm/3` or earlier must be declared again to get the remedy, since its past answers must still replay. `engine check --accord` says so.
+**Earlier profiles.** What a profile of `vllm/3` or earlier sends cannot change, since its past answers must still replay. At first only a warning said so, and its operator could still be convicted. Now a tap refuses the requests that would depend on the batch, with 400 and the cause. A gateway gives them to another of the name's profiles, or rejects them. Replayers are unchanged, so every past verdict stands.
+We also thought of serving them with the remedy, and having the replayer try both ways. The operator could then choose between two true answers, which is a channel, and a past mismatch could become a match.
 
-**Test.** `TestTopPReplaysOnAQuietVLLMAsABusyOneServedIt`, `TestAVLLMThatDiffersInOneWayThatShortKnownAnswersMissIsNotUsed`, `TestSGLangsSettingsForExpertsAndFloatsAreComparedToo` and `TestAClimbFindsFaultsThatBeginAtAThreshold`.
+**Cost.** A default check generates about 95,000 more tokens, which by our estimate triples it. Under a profile of `vllm/3` or earlier for GPUs, clients cannot use `top_p` alone until it is declared again. `engine check --accord` says so.
+
+**Test.** `TestTopPReplaysOnAQuietVLLMAsABusyOneServedIt`, `TestAnEarlierProfileServesNothingThatDependsOnTheBatch`, `TestTopPIsRefusedWhereAnHonestAnswerMightNotReplay`, `TestAVLLMThatDiffersInOneWayThatShortKnownAnswersMissIsNotUsed`, `TestSGLangsSettingsForExpertsAndFloatsAreComparedToo` and `TestAClimbFindsFaultsThatBeginAtAThreshold`.
