@@ -99,6 +99,9 @@ const (
 	FrameBurst = 10 * FrameRate
 )
 
+// MaxEarly is how many frames of a connection may be ahead of the word that the vaults have confirmed them.
+const MaxEarly = 4
+
 // FrameWeight returns how many times a small frame counts against [FrameRate], and so how many of a gateway's shortest
 // rounds it must last. Those are 4 ms, so under a schedule it lasts up to three fifths of a tick, or 20 ms.
 func FrameWeight(s wire.Schedule) int {

@@ -45,9 +45,19 @@ type Message struct {
 	RecordKey []byte   `protobuf:"bytes,20,opt,name=record_key,json=recordKey,proto3" json:"record_key,omitempty"` // from the gateway: a link.RecordKey; only the first message counts
 	// From the gateway, with a frame: a count of tokens for each piece, in the order of the
 	// pieces. See link.Piece.PromptTokens.
-	PromptTokens  []uint32 `protobuf:"varint,21,rep,packed,name=prompt_tokens,json=promptTokens,proto3" json:"prompt_tokens,omitempty"`
-	Accepted      []uint64 `protobuf:"varint,22,rep,packed,name=accepted,proto3" json:"accepted,omitempty"` // from the gateway: unstreamed exchanges whose credentials an engine has just taken
-	Begun         uint64   `protobuf:"varint,30,opt,name=begun,proto3" json:"begun,omitempty"`              // from the gateway: how many of this connection's exchanges it has passed to an engine, or refused
+	PromptTokens []uint32 `protobuf:"varint,21,rep,packed,name=prompt_tokens,json=promptTokens,proto3" json:"prompt_tokens,omitempty"`
+	Accepted     []uint64 `protobuf:"varint,22,rep,packed,name=accepted,proto3" json:"accepted,omitempty"` // from the gateway: unstreamed exchanges whose credentials an engine has just taken
+	Begun        uint64   `protobuf:"varint,30,opt,name=begun,proto3" json:"begun,omitempty"`              // from the gateway: how many of this connection's exchanges it has passed to an engine, or refused
+	// From the gateway, with a frame: the vaults have yet to confirm it. The tap hashes it meanwhile, and records it only
+	// once it is retained. At most link.MaxEarly frames may be unconfirmed. Frames and renewals stay in order, so any
+	// that comes without this flag also confirms all before it.
+	Early bool `protobuf:"varint,12,opt,name=early,proto3" json:"early,omitempty"`
+	// From the gateway: the vaults have confirmed every frame up to this number. The fields stored, checkpoint and behind
+	// come with that word, and not with an early frame. They are for the latest frame that the message confirms.
+	Retained uint64 `protobuf:"varint,13,opt,name=retained,proto3" json:"retained,omitempty"`
+	// From the tap, for the gateway to choose the length of its rounds by. Both are moving averages, in microseconds.
+	BehindUs      uint32 `protobuf:"varint,14,opt,name=behind_us,json=behindUs,proto3" json:"behind_us,omitempty"` // how long frames and requests wait for the tap's processor
+	CommitUs      uint32 `protobuf:"varint,15,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"` // how long a frame's records wait for the replicas
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,11 +225,39 @@ func (x *Message) GetBegun() uint64 {
 	return 0
 }
 
+func (x *Message) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
+func (x *Message) GetRetained() uint64 {
+	if x != nil {
+		return x.Retained
+	}
+	return 0
+}
+
+func (x *Message) GetBehindUs() uint32 {
+	if x != nil {
+		return x.BehindUs
+	}
+	return 0
+}
+
+func (x *Message) GetCommitUs() uint32 {
+	if x != nil {
+		return x.CommitUs
+	}
+	return 0
+}
+
 var File_core_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\x83\x04\n" +
+	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xef\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05slice\x18\t \x01(\fR\x05slice\x12\x1a\n" +
@@ -246,7 +284,11 @@ const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"record_key\x18\x14 \x01(\fR\trecordKey\x12#\n" +
 	"\rprompt_tokens\x18\x15 \x03(\rR\fpromptTokens\x12\x1a\n" +
 	"\baccepted\x18\x16 \x03(\x04R\baccepted\x12\x14\n" +
-	"\x05begun\x18\x1e \x01(\x04R\x05begun2C\n" +
+	"\x05begun\x18\x1e \x01(\x04R\x05begun\x12\x14\n" +
+	"\x05early\x18\f \x01(\bR\x05early\x12\x1a\n" +
+	"\bretained\x18\r \x01(\x04R\bretained\x12\x1b\n" +
+	"\tbehind_us\x18\x0e \x01(\rR\bbehindUs\x12\x1b\n" +
+	"\tcommit_us\x18\x0f \x01(\rR\bcommitUs2C\n" +
 	"\x04Link\x12;\n" +
 	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B.Z,github.com/tapseal/tapseal/core/proto/linkpbb\x06proto3"
 
