@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -322,6 +323,28 @@ func TestALaneThatARestoredTapOpensAgainIsNoFork(t *testing.T) {
 		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
 		time.Sleep(5 * time.Second)
 		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
+	})
+}
+
+// The lane has one claim, so no restore explains its two histories.
+func TestAForkWhileAReplicaIsAwaitedIsFoundOnceItReturns(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
+		c.Kill("replica-3")
+		restore()
+		c.startThreeAfterAPowerCut()
+		clone := lanewriter.New(t.Context(), c.As("tap-0"), c.receipt(0).Release.Lane)
+		totals := wire.Totals{Bytes: 9}
+		record := wire.Record{Kind: wire.FrameRecord, Conn: 1, Frame: 1, Number: 1, Size: 9, Digest: wire.Hash{1}, Totals: totals}
+		clone.Append([]wire.Record{record}, wire.Counters{Totals: totals, Oldest: 1})
+		time.Sleep(8 * time.Second)
+		c.Restart("replica-3")
+		bubble.Eventually(t, "the finding", func() bool {
+			return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.LaneForked })
+		})
 	})
 }
 

@@ -134,7 +134,9 @@ func (s State) mayDate(e *evidence.Exhibit) bool {
 	if len(e.Votes) > 0 { // Its finding has its epoch's date.
 		return false
 	}
-	if e.Cause == evidence.LaneForked && s.wasUsedTwice(wire.LaneID{Tap: e.Subject, Number: e.Number}) {
+	// The claim that explains a fork may still be with the absent replica alone.
+	id := wire.LaneID{Tap: e.Subject, Number: e.Number}
+	if e.Cause == evidence.LaneForked && (s.wasUsedTwice(id) || s.IsReopened(id) && s.LacksAReplica()) {
 		return false
 	}
 	return !s.reusesProbes(e) && (e.Cause != evidence.ReceiptMissing || !s.InDoubt(e.NonInclusion))

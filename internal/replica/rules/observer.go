@@ -55,6 +55,7 @@ type Observer struct {
 	published  uint64        // the last epoch whose seal and cosignatures have been verified
 	// the revision of the saved evidence up to which incidents have been looked at
 	dated   uint64
+	lacked  bool                             // a replica was awaited at that revision
 	undated map[evidence.Topic]time.Duration // since when each finding has lacked its date
 	callers map[string]*caller
 	lanes   map[wire.LaneID]*observedLane
@@ -335,6 +336,10 @@ func (o *Observer) followIncidents(s State) {
 	if o.undated == nil {
 		o.undated = map[evidence.Topic]time.Duration{}
 	}
+	if o.lacked && !s.LacksAReplica() { // Some exhibits have waited for that.
+		o.dated = 0
+	}
+	o.lacked = s.LacksAReplica()
 	for entry := range s.View.Since(o.dated) {
 		var topic evidence.Topic
 		if exhibits.contains(entry.Key) {
