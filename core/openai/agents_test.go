@@ -97,7 +97,7 @@ func TestACallComesBackUnderTheNameAndInTheFormThatTheClientGaveItsTool(t *testi
 
 func TestAFinishedResponseRepeatsTheSettingsThatTheModelGot(t *testing.T) {
 	body := []byte(asking(`"instructions":"Be brief.","metadata": {"a":"\u00e9"},"temperature":0.7,"tool_choice":"required",` +
-		`"max_output_tokens":999,"tools":[{"type":"web_search"},{"type":"function","name":"f","parameters":{}}]`))
+		`"client_metadata":{"x-codex-window-id":"1"},"max_output_tokens":999,"tools":[{"type":"web_search"},{"type":"function","name":"f","parameters":{}}]`))
 	q, err := Parse(Responses{}, body, 100)
 	if err != nil {
 		t.Fatal(err)

@@ -49,6 +49,7 @@ type Chat struct{}
 // Responses is the dialect of /v1/responses. Its methods are in the files named responses_*.go.
 type Responses struct {
 	SendsReferences bool // the client will send back the ids of output items, in place of the items; see memoPrefix
+	Codex           bool // the client offers hosted tools that its user has not asked for; see offered.go
 }
 
 // Messages is the dialect of Anthropic's /v1/messages. Its methods are in the files named messages_*.go.
@@ -65,7 +66,10 @@ func (Rerank) api() string      { return "rerank" }
 
 // ResponsesFor returns the Responses dialect for a client with the given User-Agent.
 func ResponsesFor(userAgent string) Responses {
-	return Responses{SendsReferences: strings.Contains(" "+userAgent, " ai-sdk")}
+	return Responses{
+		SendsReferences: strings.Contains(" "+userAgent, " ai-sdk"),
+		Codex:           strings.HasPrefix(userAgent, "codex") || strings.HasPrefix(userAgent, "Codex"),
+	}
 }
 
 // DialectAt returns the dialect that is served at a request's path, or nil.

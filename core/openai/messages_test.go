@@ -41,7 +41,7 @@ var messagesTranslations = [][2]string{
 			`"response_format":{"type":"json_schema","json_schema":{"name":"output","schema":{},"strict":true}}`),
 	},
 	{
-		with(`"tools":[{"name":"f","input_schema":{"a":1}},{"type":"web_search_20250305","name":"web_search"}],` +
+		with(`"tools":[{"name":"f","input_schema":{"a":1}},{"type":"tool_search_tool_regex_20251119","name":"s"}],` +
 			`"tool_choice":{"type":"any","disable_parallel_tool_use":true}`),
 		with(`"tools":[` + tool(`,"parameters":{"a":1}`) + `],"tool_choice":"required","parallel_tool_calls":false`),
 	},

@@ -27,7 +27,14 @@ func TestAToolMayBeOfferedButARequestThatDependsOnItIsRefused(t *testing.T) {
 		{Messages{}, with(`"tools":[` + anthropic + `],"tool_choice":{"type":"auto"}`), "tools[0]"}, // as Claude Code searches
 		{Messages{}, with(`"tools":[` + own + "," + anthropic + `],"tool_choice":{"type":"tool","name":"web_search"}`), "tools[1]"},
 
-		{Responses{}, asking(`"tools":[` + f + "," + grammar + "," + search + `],"tool_choice":"auto"`), ""}, // as Codex offers them
+		{Responses{}, asking(`"tools":[` + f + "," + search + `]`), "tools[1]"},
+		{Responses{}, asking(`"tools":[{"type":"tool_search"},` + f + `,{"type":"image_generation"}],"client_metadata":{"a":"x-codex-"}`), "tools[2]"},
+		{Messages{}, with(`"tools":[` + own + "," + anthropic + `]`), "tools[1]"},
+		{ResponsesFor("codex_exec/0.183.0"), asking(`"tools":[` + search + `]`), "tools[0]"},
+
+		{ResponsesFor("codex_exec/0.183.0"), asking(`"tools":[` + f + "," + grammar + "," + search + `],"tool_choice":"auto"`), ""},
+		{Responses{}, asking(`"tools":[` + f + "," + search + `],"client_metadata":{"x-codex-window-id":"1"}`), ""}, // Codex, behind a proxy
+		{Responses{}, asking(`"tools":[` + f + `,{"type":"tool_search"}]`), ""},
 		{Responses{}, asking(`"tools":[` + search + `],"tool_choice":"none"`), ""},
 		{Responses{}, asking(`"tools":[{"type":"custom","name":"g","format":{"type":"text"}}]`), ""},
 		{Messages{}, with(`"tools":[` + own + "," + anthropic + `],"tool_choice":{"type":"tool","name":"f"}`), ""},

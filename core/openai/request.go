@@ -34,6 +34,7 @@ type Request struct {
 	safetyIdentifier Quoted
 	dropped          droppedTool
 	found            foundTools
+	fromCodex        bool // see offered.go
 	continues        bool // the client takes the answer for the rest of its last message
 	policyTokens     int  // the accord's limit on an answer
 	choseLimit       bool

@@ -35,8 +35,9 @@ var responsesFields = fields{
 	}),
 }
 
-func (Responses) readRequest(r *Reader, q *Request) {
+func (d Responses) readRequest(r *Reader, q *Request) {
 	p := &q.prompt
+	q.fromCodex = d.Codex
 	for name := range r.Members() {
 		switch string(name) {
 		case "input":
@@ -45,6 +46,8 @@ func (Responses) readRequest(r *Reader, q *Request) {
 			q.instructions = r.Text()
 		case "metadata":
 			q.metadata = r.metadata()
+		case "client_metadata":
+			q.readClientMetadata(r)
 		case "max_output_tokens":
 			q.MaxTokens = r.tokenLimit()
 		case "stream_options":

@@ -64,7 +64,7 @@ var translations = [][2]string{
 		saying(`{"role":"assistant","reasoning_content":"hm","content":"\"ʾ"},` + userItem),
 	},
 	{
-		asking(`"tools":[{"type":"web_search"},{"tools":[{"type":"function","name":"f","description":"b"},` +
+		asking(`"client_metadata":{"x-codex-window-id":"1"},"tools":[{"type":"web_search"},{"tools":[{"type":"function","name":"f","description":"b"},` +
 			`{"type":"function","name":"g","defer_loading":true}],"type":"namespace","name":"n","description":"a"},` +
 			`{"type":"custom","name":"h","format":{"type":"grammar","syntax":"regex","definition":"x+"}}]`),
 		with(`"tools":[{"function":{"name":"n__f","description":"a\n\nb"}},{"function":{"name":"n__g"}},{"function":` +

@@ -12,6 +12,7 @@
 **Cause.** We dropped these tools because agents offer them by default, and "no model has to use what it is only offered". That is true only while the request has another purpose.
 
 **Fix.** A request that has no other tool, or whose `tool_choice` names the tool, is refused. The error is written for a model to read, since Claude Code passes it on as the tool's result.
+So is a hosted search or image tool beside the client's own functions, unless the client is Codex. We first served those, and wrote that a link cannot tell them from Codex. It can: a recorded request names Codex in its `User-Agent`, and again in the keys of its `client_metadata`, which a proxy passes on.
 A prefill is refused unless the profile's engine continues it. A client's own search is served as a function, and so are the references to tools that Claude Code's search returns. [The guide](../../docs/use/clients.md#what-a-link-drops-or-changes) lists all that is dropped or changed.
 
 **Other options.**
@@ -20,10 +21,11 @@ A prefill is refused unless the profile's engine continues it. A client's own se
 |---|---|
 | Refuse every hosted tool | Codex offers `web_search` in every request |
 | Also refuse `tool_choice: "required"` beside a hosted tool | Built, and taken out. The client allowed any of its tools, and gets a true call of one |
+| Serve the request, and name the dropped tool in a header | No client reads it |
 | Have vLLM continue a last message | A chat's request and a message's are the same behind the tap, and a chat's client expects a new message |
 | Refuse a client's `tool_search` | Codex would stop working under those names |
 
-**What remains.** A program that offers `web_search` beside its own functions gets an answer with no search behind it, and no item that claims one. A link cannot tell it from Codex.
+**What remains.** Codex gets answers with no search behind them, and no item that claims one. It offers the tool whether or not its user wants it.
 A streamed search call has no events of its own for its pieces, and each piece needs one. So it gets `keepalive`, which OpenAI's library for JavaScript knows, though the published schema does not. We first sent empty deltas of a custom tool, on which that library failed. The one for Python asserts that a function's deltas are for a function.
 
 **Test.** `TestAToolMayBeOfferedButARequestThatDependsOnItIsRefused`, `TestAPrefillIsRefusedUnlessTheEngineContinuesIt` and `TestAClientsSearchGivesTheModelTheToolsThatItFinds`.
