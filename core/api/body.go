@@ -68,7 +68,7 @@ func (t *reservation) fit(prompt int) bool {
 // started lets go of the body of a call that has started. Nothing may use the body afterwards.
 func (t *reservation) started(call *Call, size int) {
 	t.recycle()
-	t.lower(call.repeats, max(size, t.prompt))
+	t.lower(call.Repeats, max(size, t.prompt))
 	t.server.started(t.place, call)
 }
 

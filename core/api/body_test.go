@@ -23,7 +23,7 @@ func (s *stage) open(body string, headers ...string) *api.Call {
 	response := s.post(body, headers...)
 	select {
 	case call := <-s.calls:
-		call.KeepAlive()
+		openaitest.To(call).KeepAlive()
 		await(s.T, response)
 		return call
 	case r := <-response:
@@ -111,7 +111,7 @@ func TestAPromptThatOutgrowsItsBodyNeedsRoomForItself(t *testing.T) {
 			if first == nil || admitted() != nil {
 				s.Fatal("there should be room for just one")
 			}
-			first.Fail(nil)
+			openaitest.To(first).Fail(nil)
 			await(s.T, statuses)
 		}
 	})

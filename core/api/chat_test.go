@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/openaiclient"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 func TestEachWayOfFailingHasItsStatus(t *testing.T) {
@@ -34,7 +35,7 @@ func TestEachWayOfFailingHasItsStatus(t *testing.T) {
 	} {
 		for _, body := range []string{unstreamed, streamed} {
 			response := s.post(body)
-			await(t, s.calls).Release(&link.Piece{Finish: c.reason}, nil)
+			openaitest.To(await(t, s.calls)).Release(&link.Piece{Finish: c.reason}, nil)
 			s.wantError(await(t, response), c.status, c.code)
 		}
 	}
@@ -42,7 +43,7 @@ func TestEachWayOfFailingHasItsStatus(t *testing.T) {
 	partWay := map[wire.FinishReason]string{wire.Rejected: "rejected_by_engine", wire.Overloaded: "unavailable"}
 	for reason, code := range partWay {
 		response := s.post(streamed)
-		await(t, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: reason}, []byte("R"))
+		openaitest.To(await(t, s.calls)).Release(&link.Piece{Text: []byte("a"), Finish: reason}, []byte("R"))
 		a, err := openaiclient.ReadAnswer([]byte(s.body(await(t, response))))
 		if err != nil || string(a.Text) != "a" || a.Receipt != "R" || a.ErrorCode != code {
 			t.Errorf("an answer that ended part way as %v came as %+v, %v", reason, a, err)
@@ -57,7 +58,7 @@ func TestAClientIsToldHowLongToWait(t *testing.T) {
 		} {
 			for _, origin := range [][]string{nil, {"Origin", "http://page.example"}} {
 				response := s.post(streamed, origin...)
-				await(s.T, s.calls).Release(&link.Piece{Finish: reason}, nil)
+				openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Finish: reason}, nil)
 				r := await(s.T, response)
 				if body := s.body(r); r.Header.Get("Retry-After") != want {
 					s.Errorf("%v gives %v and %s", reason, r.Header, body)
@@ -73,7 +74,7 @@ func TestTheOperatorCanChooseAmongNoMoreErrorsThanAreCharged(t *testing.T) {
 	for reason := wire.Cancelled; reason < wire.Worked; reason++ {
 		response := s.post(streamed)
 		call := await(t, s.calls)
-		call.Release(&link.Piece{Finish: reason}, nil)
+		openaitest.To(call).Release(&link.Piece{Finish: reason}, nil)
 		r, tapsOwn := await(t, response), openai.IDOf(call.Salt)
 		r.Header.Del("Date")
 		kinds[strings.ReplaceAll(fmt.Sprint(r.Status, r.Header, s.body(r)), string(tapsOwn[:]), "")] = true
@@ -98,7 +99,7 @@ func TestTheOperatorGetsOnlyTheHeadersForKeysAndTracing(t *testing.T) {
 			if call.Headers != want {
 				s.Errorf("got %q", call.Headers)
 			}
-			call.Fail(nil)
+			openaitest.To(call).Fail(nil)
 			s.body(await(s.T, response))
 		}
 	})
@@ -113,7 +114,7 @@ func TestAModelsNameMayHaveSlashes(t *testing.T) {
 		}
 	}
 	response := s.post(strings.Replace(unstreamed, "nano", name, 1))
-	await(t, s.calls).Release(&link.Piece{Finish: wire.Stop}, nil)
+	openaitest.To(await(t, s.calls)).Release(&link.Piece{Finish: wire.Stop}, nil)
 	if body := s.body(await(t, response)); !strings.Contains(body, `"model":"`+name+`"`) {
 		t.Errorf("got %s", body)
 	}

@@ -40,14 +40,14 @@ func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {
 		_, in := s.dial(head(len(streamed)) + streamed)
 		call := await(s.T, s.calls)
 		want := bytes.Repeat([]byte("more than a socket holds "), 400_000)
-		call.Release(&link.Piece{Text: want}, nil)
+		openaitest.To(call).Release(&link.Piece{Text: want}, nil)
 		response := s.read(in)
 		for i := range 500 {
 			piece := fmt.Append(nil, i, " ")
-			call.Release(&link.Piece{Text: piece}, nil)
+			openaitest.To(call).Release(&link.Piece{Text: piece}, nil)
 			want = append(want, piece...)
 		}
-		call.Release(&link.Piece{Finish: wire.Stop}, nil)
+		openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, nil)
 		if got, err := openaiclient.ReadAnswer([]byte(s.body(response))); err != nil || !got.Done || !bytes.Equal(got.Text, want) {
 			s.Errorf("the stream came out changed: %v", err)
 		}
@@ -66,14 +66,14 @@ func runBusyClients(t *testing.T, scheme string, serverTLS, clientTLS *tls.Confi
 		echo := func() {
 			text := bytes.Split(c.Request.Prompt, []byte(`"`))[9] // the message's content
 			if !c.Request.Stream {
-				c.Release(&link.Piece{Text: text, Finish: wire.Stop}, nil)
+				openaitest.To(c).Release(&link.Piece{Text: text, Finish: wire.Stop}, nil)
 				return
 			}
 			for piece := range bytes.SplitAfterSeq(text, []byte(" ")) {
-				c.Release(&link.Piece{Text: piece}, nil)
+				openaitest.To(c).Release(&link.Piece{Text: piece}, nil)
 				runtime.Gosched()
 			}
-			c.Release(&link.Piece{Finish: wire.Stop}, nil)
+			openaitest.To(c).Release(&link.Piece{Finish: wire.Stop}, nil)
 		}
 		if len(c.Request.Prompt)%2 == 0 {
 			echo() // before Start returns
@@ -149,7 +149,7 @@ func FuzzConnection(f *testing.F) {
 	var started atomic.Int64
 	address := openaitest.Serve(f, func(c *api.Call) (func(wire.FinishReason), error) {
 		started.Add(1)
-		c.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		openaitest.To(c).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		return func(wire.FinishReason) {}, nil
 	}, api.Options{})
 	f.Fuzz(func(t *testing.T, data string, split uint16) {
@@ -188,9 +188,9 @@ func TestAStreamInHTTP10HasNoChunksAndEndsWithItsConnection(t *testing.T) {
 		request := strings.Replace(head(len(streamed)), "1.1\r\nHost: x", "1.0", 1) + streamed
 		_, in := s.dial(request)
 		call := await(s.T, s.calls)
-		call.Release(&link.Piece{Text: []byte("a")}, nil)
+		openaitest.To(call).Release(&link.Piece{Text: []byte("a")}, nil)
 		response := s.read(in)
-		call.Release(&link.Piece{Text: []byte("b"), Finish: wire.Stop}, nil)
+		openaitest.To(call).Release(&link.Piece{Text: []byte("b"), Finish: wire.Stop}, nil)
 		got, err := openaiclient.ReadAnswer([]byte(s.body(response)))
 		if err != nil || !got.Done || string(got.Text) != "ab" || response.TransferEncoding != nil {
 			s.Errorf("got %+v in %v: %v", got, response.TransferEncoding, err)
@@ -211,7 +211,7 @@ func TestRequestsMayArriveCutAtAnyByte(t *testing.T) {
 		start + "Transfer-Encoding: chunked\r\n\r\n" + strings.TrimSuffix(chunked, "\r\n") + "A-Trailer: b\r\n\r\n" + listModels
 	go func() {
 		for range 2 * len(requests) {
-			(<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+			openaitest.To(<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		}
 	}()
 	conn, in := s.dial("")
@@ -240,7 +240,7 @@ func TestARequestMayFollowALargeOneAtOnce(t *testing.T) {
 	withAndWithoutTLS(t, api.Options{}, func(s *stage) {
 		large := unstreamed + strings.Repeat(" ", 1<<20)
 		_, in := s.dial(head(len(large)) + large + listModels)
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		for range 2 {
 			if r := s.read(in); r.StatusCode != http.StatusOK || s.body(r) == "" {
 				s.Fatal(r.Status)

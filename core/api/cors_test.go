@@ -9,13 +9,14 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // test/clients has the same with a real browser.
 func TestAPageOfAnyOriginMayReadAnswersAndErrors(t *testing.T) {
 	overEachProtocol(t, api.Options{}, func(s *stage) {
 		pending := s.post(unstreamed, "Origin", "https://app.example")
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, []byte("R"))
+		openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, []byte("R"))
 		for _, r := range []*http.Response{await(s.T, pending), await(s.T, s.post("{", "Origin", "null"))} {
 			if r.Header.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(r.Header.Get("Access-Control-Expose-Headers"), openai.ReceiptHeader) {
 				s.Errorf("%s has the headers %v", r.Status, r.Header)

@@ -9,6 +9,7 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -40,6 +41,6 @@ func (counting) Models() []*wire.Model {
 }
 
 func (counting) Start(c *api.Call) (func(wire.FinishReason), error) {
-	c.Release(&link.Piece{Finish: wire.Stop, Usage: wire.Usage{Prompt: 9}}, nil)
+	answer.New(c).Release(&link.Piece{Finish: wire.Stop, Usage: wire.Usage{Prompt: 9}}, nil)
 	return func(wire.FinishReason) {}, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 const room = 10
@@ -31,7 +32,7 @@ func (s *stage) wantStatus(key string, status int) {
 	for responses := s.post(unstreamed, "Authorization", key); ; {
 		select {
 		case call := <-s.calls:
-			call.Release(&link.Piece{Finish: wire.Stop}, nil)
+			openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, nil)
 		case <-time.After(30 * time.Second):
 			s.Fatalf("%s got no response", key)
 		case r := <-responses:
@@ -71,8 +72,8 @@ func TestBehindAProxyTheKeyThatHoldsMostLosesAPlaceAndGetsItsReceipt(t *testing.
 		for range room {
 			response := s.post(streamed, "Authorization", "flood")
 			call := await(s.T, s.calls)
-			call.ReceiptSoFar = func() []byte { return []byte("so-far") }
-			call.Release(&link.Piece{Text: []byte("text")}, nil)
+			openaitest.To(call).Receipts = openaitest.SoFar("so-far")
+			openaitest.To(call).Release(&link.Piece{Text: []byte("text")}, nil)
 			newest = await(s.T, response)
 		}
 		s.wantStatus("flood", http.StatusTooManyRequests)

@@ -42,7 +42,7 @@ func TestADrainWaitsUntilALargeAnswerHasArrived(t *testing.T) {
 	t.Parallel()
 	c, call, ended := draining(t, window(1<<20))
 	c.WriteWindowUpdate(0, 1<<20)
-	call.Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 70_000), Finish: wire.Stop}, nil)
+	openaitest.To(call).Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 70_000), Finish: wire.Stop}, nil)
 	select {
 	case <-ended:
 		t.Fatal("the server has gone, and its client has read nothing")
@@ -61,7 +61,7 @@ func TestHTTPXIsKnownByItsSettings(t *testing.T) {
 	c, call, _ := draining(t,
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: 100}, http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: 65536})
 	time.Sleep(time.Second / 2) // Any other client is sent GOAWAY by now.
-	call.Release(&link.Piece{Finish: wire.Stop}, nil)
+	openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, nil)
 	c.wantStatus(1, 200)
 }
 
@@ -72,7 +72,7 @@ func TestHTTPXIsSentNothingAfterGoAway(t *testing.T) {
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: 65536})
 	c.WriteWindowUpdate(0, 1<<20)
 	time.Sleep(time.Second / 2)
-	call.Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 70_000), Finish: wire.Stop}, nil)
+	openaitest.To(call).Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 70_000), Finish: wire.Stop}, nil)
 	sentAway := false
 	for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
 		if ping, ok := frame.(*http2.PingFrame); ok && sentAway {
@@ -160,7 +160,7 @@ func TestWhoMayCloseADrainingServersPortByARequestUnderAnotherName(t *testing.T)
 			}
 			for range 3 { // as probes do
 				_, in := s.dial(head(len(unstreamed)) + unstreamed)
-				await(t, s.calls).Release(&link.Piece{Finish: wire.Stop}, nil)
+				openaitest.To(await(t, s.calls)).Release(&link.Piece{Finish: wire.Stop}, nil)
 				s.read(in)
 			}
 			s.dial(head(len(unstreamed)) + unstreamed)

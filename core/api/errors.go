@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/tapseal/tapseal/core/openai"
-	"github.com/tapseal/tapseal/core/wire"
 )
 
 // These are the errors that the server itself gives.
@@ -44,19 +43,6 @@ func wrongMethod(allowed string) *openai.Error {
 		Status: 405, Code: "method_not_allowed", Header: [2]string{"Allow", allowed},
 		Message: "Wrong method. This path takes " + allowed + ".",
 	}
-}
-
-// errorFor returns the error for an answer that ended without being complete. begun says that some was sent.
-func errorFor(reason wire.FinishReason, begun bool) *openai.Error {
-	switch {
-	case openai.EngineErrors[reason] != nil:
-		return openai.EngineErrors[reason]
-	case reason == wire.Overloaded && !begun:
-		return openai.ErrOverloaded
-	case reason == wire.OverAge:
-		return openai.ErrOverAge
-	}
-	return openai.ErrUnavailable
 }
 
 // clientError returns the error to show to a client. Anything but an [*openai.Error] becomes [openai.ErrUnavailable], so

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/core/api"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // admitted sends a request of some size, and returns its call, or nil if it is refused.
@@ -36,9 +37,9 @@ func TestOneClientCannotTakeAllTheMemoryForLargeRequests(t *testing.T) {
 
 func TestOneClientCannotTakeAllTheMemoryForLongAnswers(t *testing.T) {
 	overEachProtocol(t, api.Options{MaxBytes: 16 << 20}, func(s *stage) {
-		for s.admitted("a flood", 1).Hold(512 << 10) {
+		for openaitest.To(s.admitted("a flood", 1)).Hold(512 << 10) {
 		}
-		if !s.admitted("another client", 1).Hold(512 << 10) {
+		if !openaitest.To(s.admitted("another client", 1)).Hold(512 << 10) {
 			s.Error("another's answer is cut")
 		}
 	})

@@ -86,7 +86,7 @@ func TestRequestsWithOneLengthEachShareAConnection(t *testing.T) {
 	plain := start + fmt.Sprintf("Content-Length-Hint: 1\r\nContent-Length: %d\r\n\r\n%s", len(unstreamed), unstreamed)
 	_, in := s.dial(strings.Repeat(start+"Transfer-Encoding: chunked\r\n\r\n"+chunked+plain, 2))
 	for range 4 {
-		await(t, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		openaitest.To(await(t, s.calls)).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		if r := s.read(in); r.StatusCode != http.StatusOK || r.Close || s.body(r) == "" {
 			t.Fatal(r.Status, r.Header)
 		}
@@ -148,10 +148,10 @@ func TestUnderAScheduleEveryResponseOfTheServersOwnWaitsForOneTick(t *testing.T)
 
 		// The backend keeps to the schedule itself, so its answers and its errors wait for nothing more.
 		answered := s.post(unstreamed, "Origin", "a")
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		s.body(await(s.T, answered))
 		refused := s.post(unstreamed, "Origin", "a")
-		await(s.T, s.calls).Fail(openai.ErrOverloaded)
+		openaitest.To(await(s.T, s.calls)).Fail(openai.ErrOverloaded)
 		s.wantError(await(s.T, refused), http.StatusTooManyRequests, "overloaded")
 	})
 }
@@ -225,7 +225,7 @@ func TestClientsCannotTakeEveryFileDescriptor(t *testing.T) {
 // converse returns a function that sends bytes down a new connection, and returns when the server has dealt with them all.
 func converse(t testing.TB) func([]byte) {
 	address := openaitest.Serve(t, func(c *api.Call) (func(wire.FinishReason), error) {
-		c.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		openaitest.To(c).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		return func(wire.FinishReason) {}, nil
 	}, api.Options{})
 	return func(data []byte) {

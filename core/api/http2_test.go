@@ -118,10 +118,10 @@ func TestManyStreamsOnOneConnectionEachGetTheirOwnAnswer(t *testing.T) {
 	address := openaitest.Serve(t, func(c *api.Call) (func(wire.FinishReason), error) {
 		go func() {
 			for i := range pieces {
-				c.Release(&link.Piece{Text: []byte(piece(int(c.Request.MaxTokens), i))}, nil)
+				openaitest.To(c).Release(&link.Piece{Text: []byte(piece(int(c.Request.MaxTokens), i))}, nil)
 				time.Sleep(time.Duration(i%3) * time.Millisecond)
 			}
-			c.Release(&link.Piece{Finish: wire.Stop}, nil)
+			openaitest.To(c).Release(&link.Piece{Finish: wire.Stop}, nil)
 		}()
 		return func(wire.FinishReason) {}, nil
 	}, api.Options{ClientTimeout: time.Minute})
@@ -167,7 +167,7 @@ func TestAStreamKeepsToItsWindowAndHoldsUpNoOther(t *testing.T) {
 	}
 	for _, id := range []uint32{1, 3} {
 		c.post(id, streamed)
-		await(t, s.calls).Release(&link.Piece{Text: []byte("a")}, nil)
+		openaitest.To(await(t, s.calls)).Release(&link.Piece{Text: []byte("a")}, nil)
 		c.wantStatus(id, 200)
 		wantData(id, 10)
 	}
@@ -182,7 +182,7 @@ func TestAStreamWhoseWindowStaysShutIsASlowReader(t *testing.T) {
 	s := newStage(t, api.Options{MaxCalls: 1, ClientTimeout: time.Second, Metrics: registry})
 	c := s.dialHTTP2(window(0))
 	c.post(1, streamed)
-	await(t, s.calls).Release(&link.Piece{Text: []byte("a")}, nil)
+	openaitest.To(await(t, s.calls)).Release(&link.Piece{Text: []byte("a")}, nil)
 	c.wantStatus(1, 200)
 	c.wantReset(1, http2.ErrCodeCancel)
 	if why := await(t, s.cancels); why != wire.SlowReader {
@@ -203,7 +203,7 @@ func TestAStalledUploadIsTimedOutButAWaitingStreamIsNot(t *testing.T) {
 	c.wantStatus(3, 408)
 	next[*http2.DataFrame](c)
 	c.WriteData(3, true, []byte("}")) // which comes too late
-	call.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+	openaitest.To(call).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 	c.wantStatus(1, 200)
 }
 
@@ -292,7 +292,7 @@ func TestARequestThatArrivesWithItsCancellationIsNeverStarted(t *testing.T) {
 	s := newStage(t, api.Options{})
 	c := s.dialHTTP2()
 	c.conn.Write([]byte(framedRequest(1) + http2Frame(3, 0, 1, "\x00\x00\x00\x08") + framedRequest(3)))
-	await(t, s.calls).Fail(openai.ErrUnavailable)
+	openaitest.To(await(t, s.calls)).Fail(openai.ErrUnavailable)
 	c.wantStatus(3, http.StatusServiceUnavailable)
 	if len(s.calls)+len(s.cancels) > 0 {
 		t.Error("both were started")
@@ -422,7 +422,7 @@ func TestAServerThatStopsEndsItsStreamsAndSaysSo(t *testing.T) {
 	call := await(t, calls)
 	stop()
 	c.wantSilence()
-	call.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+	openaitest.To(call).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 	c.wantStatus(1, 200)
 	if !next[*http2.DataFrame](c).StreamEnded() || next[*http2.GoAwayFrame](c).ErrCode != http2.ErrCodeNo || await(t, served) != nil {
 		t.Error("it did not end cleanly")
@@ -438,7 +438,7 @@ func FuzzFrames(f *testing.F) {
 	registry := new(monitor.Metrics)
 	address := openaitest.Serve(f, func(c *api.Call) (func(wire.FinishReason), error) {
 		open.Add(1)
-		c.Release(&link.Piece{Text: []byte("a")}, nil)
+		openaitest.To(c).Release(&link.Piece{Text: []byte("a")}, nil)
 		return func(wire.FinishReason) { open.Add(-1) }, nil
 	}, api.Options{Metrics: registry})
 	f.Fuzz(func(t *testing.T, frames string) {

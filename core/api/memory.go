@@ -12,14 +12,6 @@ import (
 // A call is charged for the most that it has held at once, beyond its first smallBody bytes, until its response has been written.
 // All those charges must fit in Options.MaxBytes. An answer that needs more is cut, and short ones go on.
 
-// What one release can add to a response is at most this much for each byte of its text, and for each of its events. A stream of the
-// Responses API repeats its text several times.
-const (
-	encodedByte  = 6 // as in \u0001
-	encodedEvent = 2 << 10
-	repeats      = 5
-)
-
 // A memory counts the bytes that calls hold for one purpose, in all and by client.
 type memory struct {
 	atomic.Int64
@@ -50,35 +42,13 @@ func (m *memory) room(p *place, own int64, size int) int64 {
 	return link.Room(m.limit-kept, size) - m.Load()
 }
 
-// Hold charges the call for n bytes of its answer that the backend keeps until it releases them. It returns false if there is no room for them, or
-// if the call has ended. The backend must then drop them, and end the call.
-func (c *Call) Hold(n int) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.ended || !c.fits(n) {
-		return false
-	}
-	c.backendHolds += n
-	c.charge()
-	return true
+// Fits reports whether a call may hold more bytes of its answer, if the backend holds so many already.
+func (c *Call) Fits(holds, more int) bool {
+	return holds+int(c.waiting.Load())+more <= smallBody || int64(more) <= c.server.answerBytes.room(c.place, c.charged.Load(), 0)
 }
 
-// fitsPiece reports whether there is room to encode a piece. The caller holds c.mu.
-func (c *Call) fitsPiece(p *link.Piece) bool {
-	text, events := len(p.Text), 1
-	for range new(link.Decoder).Events(p.Text) {
-		events++
-	}
-	if c.keeper != nil {
-		text = repeats * (text + c.keeper.Kept)
-	}
-	return c.fits(text*encodedByte + events*encodedEvent)
-}
-
-// fits reports whether the call may hold n bytes more. The caller holds c.mu.
-func (c *Call) fits(n int) bool {
-	return c.holds()+n <= smallBody || int64(n) <= c.server.answerBytes.room(c.place, int64(c.charged), 0)
-}
+// ShortOfMemory reports whether a client that is far behind should get no more.
+func (c *Call) ShortOfMemory() bool { return c.server.shortOfMemory() }
 
 // shortOfMemory reports whether half of the memory is used. Slow readers get no more, so that they cannot have other clients' answers cut.
 func (s *server) shortOfMemory() bool { return s.answerBytes.Load() > s.MaxBytes/2 }
@@ -97,27 +67,17 @@ func (s *server) mayWait(since, moved time.Time) bool {
 		s.openBytes.Load() <= s.MaxOpenBytes/2 && s.answerBytes.Load() <= s.MaxBytes*3/4
 }
 
-// prepared returns about how many bytes [openai.ChatEncoder.Prepare] has made.
-func (c *Call) prepared() int {
-	if c.stream {
-		return 0
+// Charge brings the call's charge up to date, given how many bytes of its answer the backend holds.
+func (c *Call) Charge(holds int) {
+	charge := int64(holds) + c.waiting.Load() - smallBody
+	if charge <= c.charged.Load() {
+		return
 	}
-	return 4 * len(c.deferred)
-}
-
-func (c *Call) holds() int {
-	n := c.backendHolds + len(c.output.body) + len(c.deferred) + c.prepared()
-	if c.keeper != nil {
-		n += c.keeper.Kept
-	}
-	return n
-}
-
-// charge brings the call's charge up to date. The caller holds c.mu.
-func (c *Call) charge() {
-	if more := c.holds() - smallBody - c.charged; more > 0 {
-		c.charged += more
-		c.server.answerBytes.add(c.place, int64(more))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if more := charge - c.charged.Load(); more > 0 && !c.freed {
+		c.charged.Store(charge)
+		c.server.answerBytes.add(c.place, more)
 	}
 }
 
@@ -125,6 +85,6 @@ func (c *Call) charge() {
 func (c *Call) free() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.server.answerBytes.add(c.place, -int64(c.charged))
-	c.charged, c.encoder, c.keeper, c.deferred, c.output = 0, nil, nil, nil, output{}
+	c.server.answerBytes.add(c.place, -c.charged.Swap(0))
+	c.freed, c.output = true, output{}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // startResponses begins a stream of the Responses API. The channel gives its body.
@@ -34,11 +35,11 @@ func TestTheTextOfOpenStreamsCountsAgainstTheServersMemory(t *testing.T) {
 		piece, held, first := &link.Piece{Text: bytes.Repeat([]byte("x"), 4<<10)}, 0, 0
 		for i := range streams {
 			call, begun := s.startResponses()
-			call.ReceiptSoFar = func() []byte { return []byte("so-far") }
-			call.Release(piece, nil)
+			openaitest.To(call).Receipts = openaitest.SoFar("so-far")
+			openaitest.To(call).Release(piece, nil)
 			body, sent := await(s.T, begun), 0
 			defer body.Close()
-			for ; sent < each && call.Release(piece, nil); sent += len(piece.Text) {
+			for ; sent < each && openaitest.To(call).Release(piece, nil); sent += len(piece.Text) {
 				io.CopyN(io.Discard, body, int64(len(piece.Text))) // so that the client is never slow
 			}
 			if sent == each {
@@ -66,11 +67,11 @@ func TestWhenMemoryIsFullOnlyShortAnswersGoOnUntilSomeIsFreed(t *testing.T) {
 	overEachProtocol(t, api.Options{MaxBytes: limit}, func(s *stage) {
 		hogged := s.post(unstreamed)
 		hog := await(s.T, s.calls)
-		for hog.Hold(1 << 10) {
+		for openaitest.To(hog).Hold(1 << 10) {
 		}
 		status := func(size int) int {
 			response := s.post(unstreamed)
-			await(s.T, s.calls).Release(&link.Piece{Text: bytes.Repeat([]byte("x"), size), Finish: wire.Stop}, nil)
+			openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Text: bytes.Repeat([]byte("x"), size), Finish: wire.Stop}, nil)
 			r := await(s.T, response)
 			defer r.Body.Close()
 			io.Copy(io.Discard, r.Body)
@@ -79,7 +80,7 @@ func TestWhenMemoryIsFullOnlyShortAnswersGoOnUntilSomeIsFreed(t *testing.T) {
 		if short, long := status(1000), status(100_000); short != 200 || long != 503 {
 			s.Errorf("a short answer gets %d, and a long one %d", short, long)
 		}
-		hog.Fail(nil)
+		openaitest.To(hog).Fail(nil)
 		await(s.T, hogged).Body.Close()
 		for began := time.Now(); status(100_000) != 200; time.Sleep(200 * time.Millisecond) {
 			if time.Since(began) > 10*time.Second {
@@ -93,7 +94,7 @@ func TestWhenMemoryIsFullOnlyShortAnswersGoOnUntilSomeIsFreed(t *testing.T) {
 func TestOnePieceOfManyEventsCannotOvershootTheServersMemory(t *testing.T) {
 	s := newStage(t, api.Options{MaxBytes: 1 << 20})
 	call, _ := s.startResponses()
-	if call.Release(&link.Piece{Text: bytes.Repeat([]byte("\xf9a\xf8b"), 4<<10)}, nil) {
+	if openaitest.To(call).Release(&link.Piece{Text: bytes.Repeat([]byte("\xf9a\xf8b"), 4<<10)}, nil) {
 		t.Error("the piece was encoded")
 	}
 }
@@ -104,12 +105,12 @@ func TestTextThatABackendHasReleasedIsNoLongerHeldAgainstIt(t *testing.T) {
 		response := s.post(unstreamed)
 		call := await(s.T, s.calls)
 		for sent := 0; sent < 2*limit; sent += piece {
-			if !call.Hold(piece) {
+			if !openaitest.To(call).Hold(piece) {
 				s.Fatalf("there is no room after %d bytes", sent)
 			}
-			call.Release(&link.Piece{Text: bytes.Repeat([]byte("x"), piece)}, nil)
+			openaitest.To(call).Release(&link.Piece{Text: bytes.Repeat([]byte("x"), piece)}, nil)
 		}
-		call.Fail(nil)
+		openaitest.To(call).Fail(nil)
 		await(s.T, response).Body.Close()
 	})
 }

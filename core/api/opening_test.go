@@ -12,13 +12,14 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
 type oneToken struct{ counting }
 
 func (oneToken) Start(c *api.Call) (func(wire.FinishReason), error) {
-	c.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop, Usage: wire.Usage{Prompt: 5, Completion: 1}}, nil)
+	answer.New(c).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop, Usage: wire.Usage{Prompt: 5, Completion: 1}}, nil)
 	return func(wire.FinishReason) {}, nil
 }
 

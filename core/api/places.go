@@ -10,7 +10,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/room"
-	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file shares out the places for connections and for calls. Anybody may have a free one. When none is free, a
@@ -220,11 +219,7 @@ func (s *server) evictCall(p *place) {
 		p.stopUpload()
 		return
 	}
-	call.mu.Lock()
-	defer call.mu.Unlock()
-	if !call.ended {
-		call.cut(errorFor(wire.Overloaded, call.begun || call.keptAlive), wire.Uncommitted)
-	}
+	call.Source.Evict()
 }
 
 // evictConn closes a connection that has lost its place, once its calls have had time to get their errors.
@@ -250,7 +245,7 @@ func (s *server) reserve(h *head, from *socket, stopUpload func()) (_ reservatio
 	s.callPlaces.mu.Lock()
 	h.modest = s.callPlaces.rival(who) != nil
 	s.callPlaces.mu.Unlock()
-	if s.Overloaded != nil && s.Overloaded(h.modest) {
+	if s.Overloaded != nil && s.Overloaded(h.modest, 0) {
 		return reservation{}, false
 	}
 	t := reservation{server: s, place: &place{client: who, socket: from, stopUpload: stopUpload}}

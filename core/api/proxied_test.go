@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	space "github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 var fromLoopback = api.Options{ProxyProtocolFrom: []api.Network{{Prefix: netip.MustParsePrefix("127.0.0.1/32")}}, ClientTimeout: time.Second}
@@ -53,7 +54,7 @@ func (s *stage) askAfter(header string) (_ space.Client, ok bool) {
 	}()
 	select {
 	case call := <-s.calls:
-		call.Release(&link.Piece{Finish: wire.Stop}, nil)
+		openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, nil)
 		return call.Client, <-ended
 	case <-ended:
 		return space.Client{}, false
@@ -121,7 +122,7 @@ func TestANamedProxyTellsItsClientsApartByXForwardedFor(t *testing.T) {
 		}
 		_, in := s.dial(request)
 		call := await(s.T, s.calls)
-		call.Release(&link.Piece{Finish: wire.Stop}, nil)
+		openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, nil)
 		s.read(in)
 		return call.Client
 	}

@@ -100,7 +100,7 @@ func TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers(t *
 		forwarded.Host, forwarded.Close = "balancer", true
 		forwarded.Header.Set("Content-Type", "application/json")
 		go http.DefaultClient.Do(forwarded)
-		await(t, calls).Release(&link.Piece{Finish: wire.Stop}, nil)
+		openaitest.To(await(t, calls)).Release(&link.Piece{Finish: wire.Stop}, nil)
 		for began := time.Now(); dials.Load() == before; time.Sleep(time.Millisecond) {
 			if time.Since(began) > 30*time.Second {
 				t.Fatalf("with HTTP/2 %t, the client was never sent away", http2)
@@ -114,7 +114,7 @@ func TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers(t *
 		if !slices.Equal(statuses, want) || dials.Load() != before+1 {
 			t.Errorf("/health gave %v, and the client dialled %d times", statuses, dials.Load()-before)
 		}
-		call.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		openaitest.To(call).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		if await(t, answer).StatusCode != 200 || await(t, ended) != nil {
 			t.Error("the answer that had begun was lost")
 		}
@@ -149,7 +149,7 @@ func TestAnAnswerMayBeAsLongAsTheAccordAndTheModelAllow(t *testing.T) {
 func TestTooLongAPromptIsRefusedInWordsThatClientsKnow(t *testing.T) {
 	s := newStage(t, api.Options{})
 	answer := s.post(strings.Replace(streamed, "nano", "example/plain-1.5B", 1))
-	await(t, s.calls).Release(&link.Piece{Finish: wire.ContextTooLong}, nil)
+	openaitest.To(await(t, s.calls)).Release(&link.Piece{Finish: wire.ContextTooLong}, nil)
 	body := s.body(await(t, answer))
 	for _, words := range []string{"This model's maximum context length is 8192 tokens", "prompt is too long"} {
 		if !strings.Contains(body, words) {
@@ -161,7 +161,7 @@ func TestTooLongAPromptIsRefusedInWordsThatClientsKnow(t *testing.T) {
 func TestAResponsesHeaderHasItsID(t *testing.T) {
 	overEachProtocol(t, api.Options{}, func(s *stage) {
 		answer := s.post(unstreamed)
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		response := await(s.T, answer)
 		id, ok := strings.CutPrefix(response.Header.Get("X-Request-Id"), "req_")
 		if body := s.body(response); !ok || !strings.Contains(body, `"chatcmpl-`+id+`"`) {

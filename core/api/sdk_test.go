@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 func TestTheOfficialClientGetsToolCallsAndSendsThemBack(t *testing.T) {
@@ -27,11 +28,11 @@ func TestTheOfficialClientGetsToolCallsAndSendsThemBack(t *testing.T) {
 			call, last := <-s.calls, strings.Join(pieces, "")
 			if stream {
 				for _, text := range pieces[:3] {
-					call.Release(&link.Piece{Text: []byte(text)}, nil)
+					openaitest.To(call).Release(&link.Piece{Text: []byte(text)}, nil)
 				}
 				last = pieces[3]
 			}
-			call.Release(&link.Piece{Text: []byte(last), Finish: wire.Stop, Usage: usage}, nil)
+			openaitest.To(call).Release(&link.Piece{Text: []byte(last), Finish: wire.Stop, Usage: usage}, nil)
 		}()
 		p := params
 		p.Tools = []sdk.ChatCompletionToolUnionParam{sdk.ChatCompletionFunctionTool(sdk.FunctionDefinitionParam{Name: "weather"})}
@@ -61,7 +62,7 @@ func TestTheOfficialClientGetsToolCallsAndSendsThemBack(t *testing.T) {
 		if !bytes.Contains(call.Request.Prompt, []byte(want)) {
 			t.Errorf("the next prompt is %s", call.Request.Prompt)
 		}
-		call.Fail(openai.ErrUnavailable)
+		openaitest.To(call).Fail(openai.ErrUnavailable)
 	}
 }
 
@@ -93,7 +94,7 @@ func TestTheOfficialClientGetsAnAnswerAndItsReceipt(t *testing.T) {
 		go func() {
 			call := <-s.calls
 			text := []byte("\"é\"\n" + call.Headers[link.Authorization])
-			call.Release(&link.Piece{Text: text, Finish: wire.Stop, Usage: wire.Usage{Prompt: 2, Completion: 5}}, []byte("R"))
+			openaitest.To(call).Release(&link.Piece{Text: text, Finish: wire.Stop, Usage: wire.Usage{Prompt: 2, Completion: 5}}, []byte("R"))
 		}()
 		var raw *http.Response
 		client := s.sdk()
@@ -117,10 +118,10 @@ func TestEachReleaseArrivesBeforeTheNextIsMade(t *testing.T) {
 		go func() {
 			call := <-s.calls
 			for _, word := range words {
-				call.Release(&link.Piece{Text: []byte(word)}, []byte("R"))
+				openaitest.To(call).Release(&link.Piece{Text: []byte(word)}, []byte("R"))
 				<-seen
 			}
-			call.Release(&link.Piece{Finish: wire.Length, Usage: wire.Usage{Completion: 3}}, []byte("R"))
+			openaitest.To(call).Release(&link.Piece{Finish: wire.Length, Usage: wire.Usage{Completion: 3}}, []byte("R"))
 		}()
 		p, client := params, s.sdk()
 		p.StreamOptions.IncludeUsage = sdk.Bool(true)
@@ -143,8 +144,8 @@ func TestTheOfficialClientSeesThatAStreamWasAborted(t *testing.T) {
 	overEachProtocol(t, api.Options{}, func(s *stage) {
 		go func() {
 			call := <-s.calls
-			call.Release(&link.Piece{Text: []byte("a")}, nil)
-			call.Fail(openai.ErrUnavailable)
+			openaitest.To(call).Release(&link.Piece{Text: []byte("a")}, nil)
+			openaitest.To(call).Fail(openai.ErrUnavailable)
 		}()
 		client := s.sdk()
 		stream := client.Chat.Completions.NewStreaming(s.Context(), params)

@@ -3,8 +3,8 @@
 //
 //   - A request is parsed once, strictly, into a [link.Request]. A field that would change the answer, and
 //     that a link.Request cannot hold, causes an error. It is never silently dropped.
-//   - Every byte of a response except the answer's text and its receipts is written by this package, so a
-//     backend has no other way to send data to a client.
+//   - Every byte of a response outside its body and its receipt is written by this package. The body is only what
+//     the backend has passed to [Call.Write], so this package never holds a byte that is not ready for the client.
 //   - No client can make the backend wait, starve it of processor time (turns.go), or make the server's memory
 //     grow without bound. A request costs at most a fixed time for each of its bytes.
 //
@@ -43,7 +43,7 @@ const (
 type Options struct {
 	TLS     *tls.Config // if set, the server speaks TLS
 	Metrics *monitor.Metrics
-	Writers *Writers // for a backend that calls [Writers.Together]
+	Writers *Writers // for a backend that calls [Writers.Flush]
 
 	// UntilTick, if it is set, returns the time until the next tick of the backend's release schedule. Every response that the
 	// backend does not make then waits for one. A prompt refusal would tell a client how busy the process is, which the
@@ -51,8 +51,13 @@ type Options struct {
 	UntilTick func() time.Duration
 
 	// Overloaded, if it is set, is asked once for each request, before its body is read or parsed. If it returns true, the
-	// request is refused with [openai.ErrOverloaded]. It is given [Call.Modest], and must not block.
-	Overloaded func(modest bool) bool
+	// request is refused with [openai.ErrOverloaded]. It is given [Call.Modest], and for how long the request has waited
+	// for the server. It must not block.
+	Overloaded func(modest bool, waited time.Duration) bool
+
+	// Flush, if it is set, is called after some calls have been started or cancelled, so that the backend can pass them on
+	// together. It must not block.
+	Flush func()
 
 	// Serves, if it is set, says whether the backend would take a request. While it would not, /health fails, and clients
 	// are sent away: see tenure.go. It must not block.
@@ -142,6 +147,9 @@ func newServer(backend Backend, o Options) *server {
 	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
 	if o.FieldRules == nil {
 		o.FieldRules = func() (none wire.FieldRules) { return none }
+	}
+	if o.Flush == nil {
+		o.Flush = func() {}
 	}
 	if o.TLS != nil {
 		o.TLS = o.TLS.Clone()
@@ -291,26 +299,20 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 		Unsigned:     request.Stream && !s.isDirect(h, socket),
 		WantsCounts:  request.Stream && (request.ContinuousUsage || h.usage != ""),
 		stream:       request.Stream,
-		embeds:       link.Embeds(request.Prompt),
+		Metered:      h.usage != "" && request.Task.Kind != link.Count, // A count runs no model.
+		Path:         h.path,
+		Model:        model,
+		Dialect:      d,
+		Parsed:       request,
+		Body:         body,
 		wake:         wake,
-		context:      model.Context,
-		encoder:      d.NewEncoder(request, salt),
 		server:       s,
 		socket:       socket,
 		place:        h.place,
 	}
-	if h.usage != "" && request.Task.Kind != link.Count { // A count runs no model.
-		call.meter = &meter{id: openai.IDOf(salt), model: model.Name}
-	}
-	call.keeper, _ = call.encoder.(*openai.ResponsesEncoder)
-	if call.keeper != nil {
-		call.repeats = call.keeper.Kept
-	} else if request.Task.Kind == link.Rerank {
-		call.repeats = len(body)
-	}
-	call.path, call.body = h.path, body
 	cancel, err := s.backend.Start(call)
-	call.body = nil
+	call.Dialect, call.Parsed, call.Body = nil, nil, nil
+	s.Flush()
 	if err != nil {
 		return nil, clientError(err)
 	}
@@ -318,6 +320,7 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 	call.started(func(why wire.FinishReason) {
 		s.abandoned(why.String())
 		cancel(why)
+		s.Flush()
 	})
 	return call, nil
 }

@@ -184,9 +184,9 @@ func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 		overEachProtocol(t, api.Options{}, func(s *stage) {
 			response := s.post(streamed, openai.ReceiptsHeader, c.receipts)
 			call := await(s.T, s.calls)
-			call.Release(&link.Piece{Text: []byte("a")}, []byte(c.first))
-			call.Release(&link.Piece{Text: []byte("b"), Finish: c.reason}, []byte("R2"))
-			call.Release(&link.Piece{Text: []byte("late")}, nil)
+			openaitest.To(call).Release(&link.Piece{Text: []byte("a")}, []byte(c.first))
+			openaitest.To(call).Release(&link.Piece{Text: []byte("b"), Finish: c.reason}, []byte("R2"))
+			openaitest.To(call).Release(&link.Piece{Text: []byte("late")}, nil)
 			got := ""
 			for event := range strings.SplitSeq(strings.TrimSuffix(s.body(await(s.T, response)), "\n\n"), "\n\n") {
 				if a, err := openaiclient.ReadAnswer([]byte(event)); err == nil && !strings.Contains(event, "interim") {
@@ -235,7 +235,7 @@ func TestTheLargestBodyIsServedAndOneByteMoreIsNot(t *testing.T) {
 	withAndWithoutTLS(t, api.Options{}, func(s *stage) {
 		body := strings.Replace(unstreamed, "hi", strings.Repeat("x", openai.MaxBody-len(unstreamed)+2), 1)
 		response := s.post(body)
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		if r := await(s.T, response); r.StatusCode != 200 {
 			s.Error(r.Status)
 		}
@@ -254,7 +254,7 @@ func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
 	s := newStage(t, api.Options{ClientTimeout: 500 * time.Millisecond})
 	_, waiting := s.dial(head(len(streamed)) + streamed)
 	call := await(t, s.calls)
-	call.Release(&link.Piece{Text: []byte("a")}, nil)
+	openaitest.To(call).Release(&link.Piece{Text: []byte("a")}, nil)
 
 	_, in := s.dial(head(len(streamed)) + streamed[:10])
 	s.wantError(s.read(in), 408, "request_timeout")
@@ -263,7 +263,7 @@ func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
 		t.Errorf("a stalled head was not hung up on: %v", err)
 	}
 
-	call.Release(&link.Piece{Text: []byte("b"), Finish: wire.Stop}, nil)
+	openaitest.To(call).Release(&link.Piece{Text: []byte("b"), Finish: wire.Stop}, nil)
 	if body := s.body(s.read(waiting)); !strings.HasSuffix(body, "[DONE]\n\n") {
 		t.Errorf("got %s", body)
 	}
@@ -272,7 +272,7 @@ func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
 func TestAClientThatLeavesIsCancelled(t *testing.T) {
 	overEachProtocol(t, api.Options{}, func(s *stage) {
 		response := s.post(streamed)
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a")}, nil)
+		openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Text: []byte("a")}, nil)
 		await(s.T, response).Body.Close()
 		if why := await(s.T, s.cancels); why != wire.ClientGone {
 			s.Error(why)
@@ -294,7 +294,7 @@ func TestASlowReaderOnAFullServerIsCancelledAndBlocksNobody(t *testing.T) {
 		for tick, limit := time.Tick(time.Millisecond), time.After(30*time.Second); len(s.cancels) == 0; {
 			select {
 			case <-tick:
-				call.Release(&link.Piece{Text: text}, nil)
+				openaitest.To(call).Release(&link.Piece{Text: text}, nil)
 			case <-limit:
 				s.Fatal("it was never cancelled")
 			}
@@ -312,10 +312,10 @@ func disconnectedForNotReading(s *stage) (body []byte, _ error) {
 	}
 	posted := s.post(streamed)
 	call := await(s.T, s.calls)
-	call.Release(&link.Piece{Text: []byte("a")}, nil)
+	openaitest.To(call).Release(&link.Piece{Text: []byte("a")}, nil)
 	response := await(s.T, posted)
 	defer response.Body.Close()
-	call.Release(&link.Piece{Text: []byte(strings.Repeat("x", 24<<20))}, nil) // more than the kernel takes
+	openaitest.To(call).Release(&link.Piece{Text: []byte(strings.Repeat("x", 24<<20))}, nil) // more than the kernel takes
 	if why := await(s.T, s.cancels); why != wire.SlowReader {
 		s.Error(why)
 	}
@@ -348,7 +348,7 @@ func TestAClientIsBehindBeforeTheKernelsBufferIsFull(t *testing.T) {
 	if call.Behind() {
 		t.Error("it is behind from the start")
 	}
-	for call.Release(&link.Piece{Text: text}, nil) {
+	for openaitest.To(call).Release(&link.Piece{Text: text}, nil) {
 		for call.Backlogged() { // until the connection has taken it, or is closed
 			time.Sleep(time.Millisecond)
 		}
@@ -385,7 +385,7 @@ func TestAnHTTP2ConnectionThatIsNotReadGivesUpItsRoom(t *testing.T) {
 	s.post(streamed)
 	call := await(t, s.calls)
 	deaf.Store(true)
-	call.Release(&link.Piece{Text: []byte(strings.Repeat("x", 32<<20))}, nil)
+	openaitest.To(call).Release(&link.Piece{Text: []byte(strings.Repeat("x", 32<<20))}, nil)
 
 	s.client = &http.Client{Transport: new(http.Transport)}
 	for limit := time.After(30 * time.Second); ; {
@@ -420,7 +420,7 @@ func TestExcessIsRefusedAtOnceAndRoomComesBack(t *testing.T) {
 		}
 		admit(unstreamed)
 		s.wantError(await(s.T, s.post(unstreamed)), 429, "overloaded")
-		held.Fail(openai.ErrUnavailable)
+		openaitest.To(held).Fail(openai.ErrUnavailable)
 		await(s.T, first)
 		admit(large)
 	})
@@ -430,7 +430,7 @@ func TestOneConnectionCarriesEveryKindOfRequest(t *testing.T) {
 	withAndWithoutTLS(t, api.Options{}, func(s *stage) {
 		go func() {
 			for i := range 5 {
-				(<-s.calls).Release(&link.Piece{Text: fmt.Append(nil, "answer ", i), Finish: wire.Stop}, nil)
+				openaitest.To(<-s.calls).Release(&link.Piece{Text: fmt.Append(nil, "answer ", i), Finish: wire.Stop}, nil)
 			}
 		}()
 		// All are sent before any is answered.
@@ -453,13 +453,13 @@ func TestOneConnectionCarriesEveryKindOfRequest(t *testing.T) {
 func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
 	overEachProtocol(t, api.Options{}, func(s *stage) {
 		response := s.post(streamed)
-		await(s.T, s.calls).Release(&link.Piece{Finish: wire.Overloaded}, []byte("R"))
+		openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Finish: wire.Overloaded}, []byte("R"))
 		s.wantError(await(s.T, response), 429, "overloaded")
 
 		response = s.post(unstreamed)
 		call := await(s.T, s.calls)
-		call.Release(&link.Piece{Text: []byte("Secret")}, nil)
-		call.Fail(errors.New("Secret"))
+		openaitest.To(call).Release(&link.Piece{Text: []byte("Secret")}, nil)
+		openaitest.To(call).Fail(errors.New("Secret"))
 		s.wantError(await(s.T, response), 503, "unavailable")
 	})
 }
@@ -485,7 +485,7 @@ func TestAStreamIsUnsignedIfItMayHavePassedAProxyThatDoesNotSaySo(t *testing.T) 
 			if call.Unsigned != c.unsigned {
 				t.Errorf("Unsigned is %v", call.Unsigned)
 			}
-			call.Release(&link.Piece{Finish: wire.Stop}, []byte("R"))
+			openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, []byte("R"))
 		})
 	}
 }
@@ -498,7 +498,7 @@ func TestAStreamIsUnsignedUnlessItsClientCanVerifyTheConnection(t *testing.T) {
 			if call.Unsigned != (s.tls == nil || header != nil) {
 				s.Errorf("with the header %q, Unsigned is %v", header, call.Unsigned)
 			}
-			call.Release(&link.Piece{Finish: wire.Stop}, []byte("R"))
+			openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, []byte("R"))
 			response := await(s.T, posted)
 			if signed := response.Header.Get(openai.ConnectionHeader) != ""; i == 0 && signed != (s.tls != nil) {
 				s.Errorf("the connection is signed: %v", signed)

@@ -25,8 +25,8 @@ var tildes = &link.Piece{Text: bytes.Repeat([]byte("~"), 32<<10)}
 func (s *stage) unread() (call *api.Call, response *http.Response, pieces int) {
 	posted := s.post(streamed)
 	call = await(s.T, s.calls)
-	call.ReceiptSoFar = func() []byte { return []byte("so-far") }
-	for untaken := 0; untaken < 50 && call.Release(tildes, nil); pieces++ {
+	openaitest.To(call).Receipts = openaitest.SoFar("so-far")
+	for untaken := 0; untaken < 50 && openaitest.To(call).Release(tildes, nil); pieces++ {
 		time.Sleep(2 * time.Millisecond)
 		untaken++
 		if !call.Backlogged() && untaken > 1 {
@@ -41,7 +41,7 @@ func TestAClientThatStopsReadingGetsItsWholeAnswerLater(t *testing.T) {
 		s.Parallel()
 		call, response, pieces := s.unread()
 		time.Sleep(2 * stall)
-		call.Release(&link.Piece{Finish: wire.Stop}, []byte("last"))
+		openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, []byte("last"))
 		body := s.body(response)
 		if strings.Count(body, "~") != pieces*len(tildes.Text) || !strings.HasSuffix(body, "last\n\ndata: [DONE]\n\n") {
 			s.Errorf("%d pieces gave %d bytes, ending with %s", pieces, len(body), body[len(body)-300:])
@@ -53,8 +53,8 @@ func TestASlowReaderThatMustBeCutGetsItsReceiptAndAnErrorEvent(t *testing.T) {
 	overEachProtocol(t, api.Options{ClientTimeout: stall}, func(s *stage) {
 		s.Parallel()
 		call, response, _ := s.unread()
-		call.Hold(300 << 20)
-		if call.Release(tildes, nil) || await(s.T, s.cancels) != wire.SlowReader {
+		openaitest.To(call).Hold(300 << 20)
+		if openaitest.To(call).Release(tildes, nil) || await(s.T, s.cancels) != wire.SlowReader {
 			s.Error("it was not cut as a slow reader")
 		}
 		time.Sleep(2 * stall)
@@ -69,7 +69,7 @@ func TestAClientThatDoesNotReadGivesUpMemoryThatOthersNeed(t *testing.T) {
 	s := newStage(t, api.Options{ClientTimeout: stall, Metrics: registry})
 	call, response, _ := s.unread()
 	defer response.Body.Close()
-	call.Hold(400 << 20)
+	openaitest.To(call).Hold(400 << 20)
 	awaitMetric(t, registry, "tapseal_http_long_answer_bytes", 0)
 }
 
@@ -78,7 +78,7 @@ func TestClientsThatDoNotReadKeepOnlyHalfOfThePlaces(t *testing.T) {
 	c := s.dialHTTP2(window(0))
 	for id := range uint32(3) {
 		c.post(2*id+1, streamed)
-		await(t, s.calls).Release(&link.Piece{Text: []byte("a")}, nil)
+		openaitest.To(await(t, s.calls)).Release(&link.Piece{Text: []byte("a")}, nil)
 	}
 	if why := await(t, s.cancels); why != wire.SlowReader {
 		t.Errorf("a call was cancelled as %v", why)
@@ -94,7 +94,7 @@ func TestAStalledReaderHoldsUpADrainOnlyBehindABalancer(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		s, ended := &stage{T: t, address: l.Addr().String()}, make(chan error, 1)
 		backend := openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
-			c.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+			openaitest.To(c).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 			stop()
 			return func(wire.FinishReason) {}, nil
 		})

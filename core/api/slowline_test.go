@@ -29,7 +29,7 @@ func TestADrainWithNoBalancerWaitsForAClientThatReadsItsWindowSlowly(t *testing.
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	go api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
-		c.Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 70_000), Finish: wire.Stop}, nil)
+		openaitest.To(c).Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 70_000), Finish: wire.Stop}, nil)
 		stop()
 		return func(wire.FinishReason) {}, nil
 	}), api.Options{Drain: time.Minute, ClientTimeout: time.Second})
@@ -63,7 +63,7 @@ func TestADrainWithNoBalancerWaitsForAClientThatReadsItsSocketSlowly(t *testing.
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
-			c.Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 8<<20), Finish: wire.Stop}, nil)
+			openaitest.To(c).Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 8<<20), Finish: wire.Stop}, nil)
 			stop()
 			return func(wire.FinishReason) {}, nil
 		}), api.Options{Drain: time.Minute, ClientTimeout: time.Second})

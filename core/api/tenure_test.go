@@ -45,7 +45,7 @@ func withTenant(t *testing.T, test func(*tenant)) {
 				c := &tenant{t: t, url: "http://" + address}
 				c.dial = func() (net.Conn, error) { return machine.Dial(t.Context(), address) }
 				go api.Serve(t.Context(), l, openaitest.Backend(c.answer), api.Options{
-					Overloaded: func(bool) bool { return c.overloaded.Load() },
+					Overloaded: func(bool, time.Duration) bool { return c.overloaded.Load() },
 					Serves:     func() bool { return !c.failing.Load() },
 				})
 				transport := &http.Transport{Protocols: new(http.Protocols)}
@@ -71,8 +71,8 @@ func (c *tenant) answer(call *api.Call) (func(wire.FinishReason), error) {
 	if c.slow.Load() {
 		takes *= 10
 	}
-	call.Release(&link.Piece{Text: []byte("a")}, nil)
-	time.AfterFunc(takes, func() { call.Release(&link.Piece{Finish: wire.Stop}, nil) })
+	openaitest.To(call).Release(&link.Piece{Text: []byte("a")}, nil)
+	time.AfterFunc(takes, func() { openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, nil) })
 	return func(wire.FinishReason) {}, nil
 }
 
@@ -218,7 +218,7 @@ func wantAfterStart(t *testing.T, starts time.Duration, want int) {
 			if !serves() {
 				return nil, openai.ErrUnavailable
 			}
-			go c.Release(&link.Piece{Finish: wire.Stop}, nil)
+			go openaitest.To(c).Release(&link.Piece{Finish: wire.Stop}, nil)
 			return func(wire.FinishReason) {}, nil
 		}), api.Options{Starting: func() bool { return !serves() }})
 		client := http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(machine), DisableKeepAlives: true}}
@@ -241,7 +241,7 @@ func TestNodesClientIsNotSentAwayWhileAnAnswerWaits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var failing atomic.Bool
-			s := newStage(t, api.Options{Serves: func() bool { return !failing.Load() }, Overloaded: func(bool) bool { return failing.Load() }})
+			s := newStage(t, api.Options{Serves: func() bool { return !failing.Load() }, Overloaded: func(bool, time.Duration) bool { return failing.Load() }})
 			c := s.dialHTTP2(settings...)
 			c.post(1, unstreamed)
 			call := await(t, s.calls)
@@ -252,7 +252,7 @@ func TestNodesClientIsNotSentAwayWhileAnAnswerWaits(t *testing.T) {
 			c.wantStatus(3, http.StatusTooManyRequests)
 			next[*http2.DataFrame](c)
 			c.wantSilence()
-			call.Release(&link.Piece{Finish: wire.Stop}, nil)
+			openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, nil)
 			c.wantStatus(1, http.StatusOK)
 			next[*http2.DataFrame](c)
 			next[*http2.GoAwayFrame](c) // It is idle, and the server still cannot serve.

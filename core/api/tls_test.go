@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // A dribbler sends a few bytes at a time, so that the server finds parts of TLS records.
@@ -41,7 +42,7 @@ func TestRecordsThatArriveInPartsAreServed(t *testing.T) {
 			io.WriteString(conn, head(len(body))+body[:9])
 			io.WriteString(conn, body[9:])
 			call := await(t, s.calls)
-			call.Release(&link.Piece{Text: []byte(word), Finish: wire.Stop}, nil)
+			openaitest.To(call).Release(&link.Piece{Text: []byte(word), Finish: wire.Stop}, nil)
 			if got := s.body(s.read(in)); !strings.Contains(string(call.Request.Prompt), word) || !strings.Contains(got, word) {
 				t.Errorf("%s: the prompt was %s, and the answer %s", tls.VersionName(version), call.Request.Prompt, got)
 			}
@@ -79,7 +80,7 @@ func TestAClientThatStopsReadingOneLargeReleaseIsASlowReader(t *testing.T) {
 	withAndWithoutTLS(t, api.Options{MaxCalls: 1, ClientTimeout: 3 * time.Second}, func(s *stage) {
 		s.Parallel()
 		s.dial(head(len(streamed)) + streamed)
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte(strings.Repeat("x", 32<<20))}, nil)
+		openaitest.To(await(s.T, s.calls)).Release(&link.Piece{Text: []byte(strings.Repeat("x", 32<<20))}, nil)
 		if why := await(s.T, s.cancels); why != wire.SlowReader {
 			s.Error(why)
 		}

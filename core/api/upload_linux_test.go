@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // Once a connection has carried a few calls, Linux holds an acknowledgement for 40 ms, in case an answer can take it.
@@ -32,7 +33,7 @@ func TestALargeUploadIsAcknowledgedBeforeItIsAnswered(t *testing.T) {
 		if unacknowledged() > 0 {
 			late++
 		}
-		call.Release(&link.Piece{Text: []byte("ok"), Finish: wire.Stop}, nil)
+		openaitest.To(call).Release(&link.Piece{Text: []byte("ok"), Finish: wire.Stop}, nil)
 		s.body(s.read(in))
 	}
 	if late > calls/4 { // A busy kernel may be slow to deliver a few.

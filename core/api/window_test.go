@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // The client grants more window the moment that it has read any. But the server acts on that only at the next tick, so that the
@@ -33,7 +34,7 @@ func readUnderSchedule(t *testing.T, windowSize uint32, size int) int {
 		UntilTick: func() time.Duration { return 100 * time.Millisecond }})
 	c := s.dialHTTP2(window(windowSize))
 	c.post(1, streamed)
-	await(t, s.calls).Release(&link.Piece{Text: []byte(strings.Repeat("x", size))}, nil)
+	openaitest.To(await(t, s.calls)).Release(&link.Piece{Text: []byte(strings.Repeat("x", size))}, nil)
 	c.wantStatus(1, 200)
 	for read := 0; read < size; {
 		frame, err := c.ReadFrame()

@@ -18,7 +18,8 @@ type Writers struct {
 	mu           sync.Mutex
 	first, later queue // queued replies that have not begun, and that have
 	running      int
-	gathering    int // calls of Together that are under way
+	gathering    int // calls of Flush that are under way
+	unflushed    []*Call
 }
 
 // maxWriters returns the size of the pool. Given at least three threads, it leaves one for the backend. Writers never
@@ -42,9 +43,29 @@ func (ws *Writers) add(r flusher, begun bool) {
 	}
 }
 
-// Together calls release, which must not block, and only then writes what that has sent. A connection with many streams
-// thus gets one write. A writer that kept up with release would make one for every few tokens.
-func (ws *Writers) Together(release func()) {
+// written notes that a call has output, for the next Flush.
+func (ws *Writers) written(c *Call) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.unflushed = append(ws.unflushed, c)
+}
+
+// Flush has all that has been written to calls sent. A connection with many streams thus gets one write. A writer that
+// kept up with the backend would make one for every few tokens.
+func (ws *Writers) Flush() {
+	ws.mu.Lock()
+	calls := ws.unflushed
+	ws.unflushed = nil
+	ws.mu.Unlock()
+	ws.together(func() {
+		for _, c := range calls {
+			c.wake()
+		}
+	})
+}
+
+// together calls release, which must not block, and only then writes what that has sent.
+func (ws *Writers) together(release func()) {
 	ws.mu.Lock()
 	ws.gathering++
 	ws.mu.Unlock()

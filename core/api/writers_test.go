@@ -45,11 +45,11 @@ func TestWhatIsReleasedTogetherIsWrittenOnlyAtTheEnd(t *testing.T) {
 				t.Errorf("%s: %d writes, want %d", when, got, n)
 			}
 		}
-		ws.Together(func() {
+		ws.together(func() {
 			ws.add(&flushes, true)
 			ws.add(&flushes, false)
 			want(0, "during a release")
-			ws.Together(func() {}) // Releases that keep overlapping must not hold writes back for good.
+			ws.together(func() {}) // Releases that keep overlapping must not hold writes back for good.
 			want(2, "after another gateway's release")
 			ws.add(&flushes, true)
 			want(2, "later in the first release")
@@ -65,7 +65,7 @@ func TestAWriterThatIsAlreadyRunningTakesNothingOfAReleaseBeforeItsEnd(t *testin
 		ws := Writers{running: 1} // the test is that writer
 		var flushes countedFlushes
 		ws.add(&flushes, true)
-		ws.Together(func() {
+		ws.together(func() {
 			ws.add(&flushes, true)
 			ws.add(&flushes, false)
 			for _, want := range []int{1, 0} {

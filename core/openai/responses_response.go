@@ -146,7 +146,7 @@ func (e *ResponsesEncoder) status() string {
 // openItem begins an item.
 func (e *ResponsesEncoder) openItem(b []byte, kind link.Kind, name string) []byte {
 	id := fmt.Sprintf("%s_%s%04x", ItemKinds[kind].idPrefix, e.Id, len(e.items))
-	e.address = fmt.Appendf(e.address[:0], `,"item_id":"%s","output_index":%d%s`, id, len(e.items), ItemKinds[kind].partIndex)
+	e.address = fmt.Appendf(nil, `,"item_id":"%s","output_index":%d%s`, id, len(e.items), ItemKinds[kind].partIndex)
 	called := cmp.Or(e.Aliases[name], Alias{Name: name})
 	e.items, e.open = append(e.items, item{kind: kind, id: id, status: "in_progress", Alias: called}), true
 	e.Kept += itemSize + len(name)

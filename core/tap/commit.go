@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -51,6 +51,7 @@ type commit struct {
 	leaves []wire.Leaf
 	tree   wire.Tree
 
+	arenas   [][]byte // the bytes of the parts, in one for each range of leaves
 	receipts wire.Tree
 	order    []int        // the piece of each of its leaves
 	release  wire.Release // what the receipts share; see signRelease
@@ -58,9 +59,9 @@ type commit struct {
 
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
 type hashedPiece struct {
-	ending      wire.Hash // the digest for the exchange's record, which has another nonce; only for a last piece
-	part        api.Part  // for its client, if it has one
-	leaf        uint32    // that part's position in the tree of receipts
+	ending      wire.Hash   // the digest for the exchange's record, which has another nonce; only for a last piece
+	part        answer.Part // for its client, if it has one
+	leaf        uint32      // that part's position in the tree of receipts
 	repeated    repeated
 	wantsCounts bool
 }
@@ -75,10 +76,11 @@ var commits = sync.Pool{New: func() any { return new(commit) }}
 func (m *commit) recycle() {
 	clear(m.frame.Pieces)
 	clear(m.exchanges)
+	clear(m.pieces)
 	*m = commit{
 		frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0],
 		pieces: m.pieces[:0], slots: m.slots[:0], leaves: m.leaves[:0], tree: m.tree,
-		order: m.order, receipts: m.receipts,
+		order: m.order, receipts: m.receipts, arenas: m.arenas,
 	}
 	commits.Put(m)
 }

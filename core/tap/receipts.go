@@ -4,6 +4,7 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 
+	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -26,8 +27,12 @@ func (s *session) encode(m *commit) wire.Nonce {
 	}
 	// The order of the pieces is the operator's choice, and must not show in a receipt.
 	rand.Shuffle(len(m.order), func(i, j int) { m.order[i], m.order[j] = m.order[j], m.order[i] })
+	for len(m.arenas)*wire.TreePart < len(m.order) {
+		m.arenas = append(m.arenas, nil)
+	}
 	m.receipts = wire.BuildTree(len(m.order), m.receipts, inParts, func(leaves []wire.Hash, from int) {
-		pieces := m.order[from:][:len(leaves)]
+		pieces, arena := m.order[from:][:len(leaves)], &m.arenas[from/wire.TreePart]
+		*arena = nonblock.Emptied(*arena)
 		for leaf, i := range pieces { // a loop of its own for speed: the processor then fetches many calls at once
 			m.pieces[i].leaf, m.pieces[i].wantsCounts = uint32(from+leaf), m.exchanges[i].call.WantsCounts
 		}
@@ -40,7 +45,7 @@ func (s *session) encode(m *commit) wire.Nonce {
 			if hashed.wantsCounts {
 				p = x.withCounts(*p)
 			}
-			x.call.Encode(&hashed.part, p, &blind)
+			*arena = x.response.Encode(*arena, &hashed.part, p, &blind, nil)
 			leaves[leaf] = hashed.part.Leaf
 		}
 	})
@@ -97,8 +102,8 @@ func (s *session) sign(r wire.Release) wire.Release {
 	return r
 }
 
-// receiptSoFar is the call's [api.Call.ReceiptSoFar]. Its record is committed already, so it needs no replica.
-func (x *exchange) receiptSoFar() []byte {
+// ReceiptSoFar is for [answer.Receipts]. Its record is committed already, so it needs no replica.
+func (x *exchange) ReceiptSoFar() []byte {
 	r := x.soFar // It may be needed again, and an index must be masked only once.
 	r.Release = x.session.sign(r.Release)
 	return r.Append(nil)

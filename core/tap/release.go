@@ -62,13 +62,12 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	// Make two passes, so that the clients who are waiting for their first token are served first. An
 	// exchange's first piece is the one that names a profile.
 	for _, first := range []bool{true, false} {
-		s.writers.Together(func() {
-			for i, x := range m.exchanges {
-				if first == (m.frame.Pieces[i].Profile != wire.Hash{}) && !x.failed && !x.isSeed() {
-					delivered += x.handOver(m, i, &r)
-				}
+		for i, x := range m.exchanges {
+			if first == (m.frame.Pieces[i].Profile != wire.Hash{}) && !x.failed && !x.isSeed() {
+				delivered += x.handOver(m, i, &r)
 			}
-		})
+		}
+		s.writers.Flush()
 	}
 	s.delivered.Add(delivered)
 }
@@ -77,7 +76,7 @@ func (s *session) handOver(m *commit, uncommitted error) {
 func (x *exchange) handOver(m *commit, i int, r *receipts) uint64 {
 	p, hashed := &m.frame.Pieces[i], &m.pieces[i]
 	if x.scheduled != nil && x.scheduled.refusal != nil {
-		x.call.Fail(x.scheduled.refusal)
+		x.response.Fail(x.scheduled.refusal)
 		return 0
 	}
 	if hashed.repeated.broken {
@@ -91,7 +90,7 @@ func (x *exchange) handOver(m *commit, i int, r *receipts) uint64 {
 	if x.wantsReceipt(p) {
 		receipt = r.of(x.session, m, i)
 	}
-	if x.call.Send(&hashed.part, p, receipt, func() { m.fillReceipt(&x.soFar, x.session, i) }) {
+	if x.response.Send(&hashed.part, p, receipt, func() { m.fillReceipt(&x.soFar, x.session, i) }) {
 		x.uncounted += uint32(len(p.Text))
 		if !hashed.part.Empty() {
 			x.releases, x.owed = x.releases+1, x.behind && receipt == nil
@@ -143,7 +142,7 @@ func (x *exchange) fail() {
 	if !x.failed && !x.isSeed() {
 		x.failed = true
 		x.cancel(wire.Uncommitted)
-		x.call.Fail(openai.ErrUnavailable)
+		x.response.Fail(openai.ErrUnavailable)
 		x.session.mu.Lock()
 		defer x.session.mu.Unlock()
 		x.letGo()

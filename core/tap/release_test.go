@@ -35,11 +35,12 @@ func newReleaser(t *testing.T) *releaser {
 	r := &releaser{T: t, session: s, started: make(chan *exchange, 1)}
 	r.url = "http://" + openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
 		x := &exchange{call: call, session: s}
-		x.soFar.Preamble, call.ReceiptSoFar, call.Unsigned = call.Bind(c.Accord), x.receiptSoFar, false
-		call.KeepAlive()
+		x.response.Init(call)
+		x.soFar.Preamble, x.response.Receipts, call.Unsigned = x.response.Bind(call, c.Accord), x, false
+		x.response.KeepAlive()
 		r.started <- x
 		return func(wire.FinishReason) {}, nil
-	}, api.Options{})
+	}, api.Options{Writers: &s.writers})
 	return r
 }
 
@@ -89,7 +90,7 @@ func TestAStreamThatIsCutDuringAReleaseGetsATrueReceiptForAllItsText(t *testing.
 		var cut atomic.Bool
 		go func() {
 			for _, x := range exchanges {
-				x.call.Fail(openai.ErrUnavailable)
+				x.response.Fail(openai.ErrUnavailable)
 			}
 			cut.Store(true)
 		}()
@@ -107,7 +108,7 @@ func TestUnderAScheduleAStreamThatIsCutAfterAnInterimReceiptGetsATrueOne(t *test
 	r.session.ticker = &ticker{mask: claim.Mask}
 	x, response := r.open()
 	r.release(x)
-	x.call.SendInterim()
-	x.call.Fail(openai.ErrUnavailable)
+	x.response.SendInterim()
+	x.response.Fail(openai.ErrUnavailable)
 	r.check(response, claim)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/tap/schedule"
 	"github.com/tapseal/tapseal/core/wire"
@@ -109,7 +110,9 @@ type exchange struct {
 	attended   uint32 // releases, at the last look for stalled streams
 	counts     counts
 
-	// Guarded by the call's lock, since the server can cut a call at any moment. The preamble never changes.
+	response answer.Writer
+
+	// Guarded by the response's lock, since the server can cut a call at any moment. The preamble never changes.
 	soFar wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned
 
 	number   uint64 // unique in the lane, counting from 1

@@ -320,7 +320,7 @@ func (t *tap) cut() {
 		waiting := slices.DeleteFunc(c.unreleasedLocked(), (*exchange).isSeed)
 		time.AfterFunc(cutGrace, func() {
 			for _, x := range waiting {
-				x.call.Fail(openai.ErrUnavailable)
+				x.response.Fail(openai.ErrUnavailable)
 			}
 		})
 		c.drop(errors.New("the tap is stopping"))
@@ -352,7 +352,7 @@ func (t *tap) whoseLink(host string) (own, another bool) {
 
 // overloaded reports whether the link is over its rate or its gateways are too busy, and if so counts a refusal. The
 // server asks before it reads a request's body, so that a surge costs the tap little.
-func (t *tap) overloaded(modest bool) bool {
+func (t *tap) overloaded(modest bool, _ time.Duration) bool {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil || s.ticker != nil {
 		return false // Start says that the link is unavailable, or puts its refusal on the schedule.
@@ -420,8 +420,9 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 		call: call, session: s, profiles: profiles, input: wire.Padded(uint32(len(request.Prompt))), admitted: now,
 		transcript: *link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
-	x.soFar.Preamble, x.prompt, x.charged = call.Bind(a), uint32(prompt), charged
-	call.ReceiptSoFar, x.counts.model = x.receiptSoFar, &model.Profile
+	x.response.Init(call)
+	x.soFar.Preamble, x.prompt, x.charged = x.response.Bind(call, a), uint32(prompt), charged
+	x.response.Receipts, x.counts.model = x, &model.Profile
 	if request.Earns() {
 		x.earns = &model.Profile
 	}

@@ -61,7 +61,7 @@ func (s *session) enqueue(x *exchange, r *link.Request, profile *wire.Profile) {
 
 // buffer keeps a piece until it is due. If there is no room for it, the answer ends with an error. The caller holds session.mu.
 func (x *exchange) buffer(p *link.Piece) {
-	if len(p.Text) > 0 && !x.call.Hold(len(p.Text)) {
+	if len(p.Text) > 0 && !x.response.Hold(len(p.Text)) {
 		x.scheduled.answer.Cut()
 		x.cancelLocked(wire.Uncommitted)
 	}
@@ -96,6 +96,7 @@ func (s *session) refuseOnSchedule(call *api.Call, refusal error) (cancel func(w
 		return nil, refusal
 	}
 	x := &exchange{call: call, session: s, scheduled: &scheduled{refusal: refusal}}
+	x.response.Init(call)
 	call.Request.Prompt = nil
 	s.enqueue(x, &call.Request, nil)
 	x.scheduled.answer.Add(&link.Piece{Finish: wire.Unavailable})

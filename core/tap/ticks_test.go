@@ -13,8 +13,9 @@ import (
 )
 
 func TestAScheduleBuffersNoMoreThanTheServerHasMemoryFor(t *testing.T) {
-	calls := make(chan *api.Call)
+	calls, x := make(chan *api.Call), new(exchange)
 	address := openaitest.Serve(t, func(c *api.Call) (func(wire.FinishReason), error) {
+		x.response.Init(c)
 		calls <- c
 		return func(wire.FinishReason) {}, nil
 	}, api.Options{MaxBytes: 1 << 20})
@@ -24,8 +25,8 @@ func TestAScheduleBuffersNoMoreThanTheServerHasMemoryFor(t *testing.T) {
 		}
 	}()
 	call, clock := <-calls, &schedule.Clock{Schedule: wire.Schedule{Bytes: 4}, Choices: new(wire.Choices)}
-	defer call.Fail(nil)
-	x := &exchange{call: call, scheduled: &scheduled{answer: clock.NewAnswer(&call.Request, &wire.Profile{MetadataPerToken: 1})}}
+	defer x.response.Fail(nil)
+	x.call, x.scheduled = call, &scheduled{answer: clock.NewAnswer(&call.Request, &wire.Profile{MetadataPerToken: 1})}
 	for range 8 {
 		x.buffer(&link.Piece{Text: []byte(strings.Repeat("x", 256<<10))})
 	}

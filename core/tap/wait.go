@@ -115,11 +115,11 @@ func attendToStalled(exchanges []*exchange) {
 	for _, x := range exchanges {
 		due := uint16(now.Sub(x.admitted) / keepAliveEvery)
 		if due != x.keptAlive && x.releases == x.attended && x.hasReceipts() {
-			x.call.KeepAlive()
+			x.response.KeepAlive()
 		}
 		if x.owed && x.releases == x.attended && !x.call.Behind() { // No release may come to bring its receipt.
 			x.owed = false
-			x.call.SendInterim()
+			x.response.SendInterim()
 		}
 		x.keptAlive, x.attended = due, x.releases
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
@@ -216,7 +217,9 @@ func wantBypassReported(t *testing.T, lie []*pb.Link) {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	noReceipt, lanes := new(atomic.Pointer[func(*api.Call)]), new(sync.Map)
-	noReceipt.Store(new(func(c *api.Call) { c.Release(&link.Piece{Text: []byte("hello"), Finish: wire.Stop}, nil) }))
+	noReceipt.Store(new(func(c *api.Call) {
+		openaitest.To(c).Release(&link.Piece{Text: []byte("hello"), Finish: wire.Stop}, nil)
+	}))
 	go api.Serve(t.Context(), listener, scriptedTap{[]*wire.Model{&nodes.Accord.Latest().Models[0]}, noReceipt}, api.Options{})
 	for _, name := range nodes.Accord.Replicas()[:3] {
 		self, replica := nodes.Self(name), linkingReplica{links: []*pb.Link{{Tap: "tap-0", Lane: 2}}, lanes: lanes}

@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -35,6 +36,7 @@ type scriptedTap struct {
 func (s scriptedTap) Models() []*wire.Model { return s.models }
 
 func (s scriptedTap) Start(call *api.Call) (func(wire.FinishReason), error) {
+	answer.New(call)
 	(*s.answer.Load())(call)
 	return func(wire.FinishReason) {}, nil
 }
@@ -67,7 +69,7 @@ func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
 					p.Text, _ = new(link.Encoder).Append(nil, link.FloatsNote([]float32{1}))
 				}
 				if tap == "" {
-					call.Release(p, nil)
+					openaitest.To(call).Release(p, nil)
 				} else {
 					openaitest.Bind(b.Cluster, tap, call).Release(p)
 				}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
@@ -34,9 +35,10 @@ type backend struct {
 func (b *backend) Models() []*wire.Model { return b.models }
 
 func (b *backend) Start(call *api.Call) (func(wire.FinishReason), error) {
+	response := answer.New(call)
 	x := &link.Exchange{Number: b.exchanges.Add(1), Date: link.DateOf(time.Now()), Request: call.Request, TextSalt: call.Salt, Headers: call.Headers}
 	x.Profile = b.profiles[x.Model]
 	call.Request.Prompt = nil // so that an open stream does not keep the prompt in memory
-	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p, nil) })
+	cancel := b.engine.Start(x, func(p *link.Piece) { response.Release(p, nil) })
 	return func(wire.FinishReason) { cancel() }, nil
 }

@@ -61,7 +61,7 @@ func serve(t *testing.T, spoil func(*release)) Config {
 				spoil(&r)
 				time.Sleep(r.delay)
 				part, receipt := tap.Encode(&r.Piece)
-				call.Send(part, &r.Piece, r.receipt(receipt), nil)
+				openaitest.To(call).Send(part, &r.Piece, r.receipt(receipt), nil)
 			}
 		}()
 		return func(wire.FinishReason) {}, nil

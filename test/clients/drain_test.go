@@ -34,14 +34,14 @@ func drainUnderHTTPX(t *testing.T, host string) {
 		mu.Lock()
 		defer mu.Unlock()
 		calls = append(calls, c)
-		c.Release(&link.Piece{Text: []byte("a")}, nil)
+		openaitest.To(c).Release(&link.Piece{Text: []byte("a")}, nil)
 		switch len(calls) {
 		case 2:
 			drain()
 		case 3:
-			c.Release(&link.Piece{Finish: wire.Stop}, nil)
+			openaitest.To(c).Release(&link.Piece{Finish: wire.Stop}, nil)
 			open := calls[1]
-			time.AfterFunc(time.Second, func() { open.Release(&link.Piece{Finish: wire.Stop}, nil) })
+			time.AfterFunc(time.Second, func() { openaitest.To(open).Release(&link.Piece{Finish: wire.Stop}, nil) })
 		}
 		return func(wire.FinishReason) {}, nil
 	}), api.Options{Drain: time.Minute, Linger: time.Nanosecond, Balanced: host != "tap"})
@@ -59,10 +59,10 @@ func TestHTTPXLeavesADrainingServerThoughItIsNeverIdle(t *testing.T) {
 	defer drain()
 	var open atomic.Pointer[api.Call]
 	go api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
-		c.Release(&link.Piece{Text: []byte("a")}, nil)
+		openaitest.To(c).Release(&link.Piece{Text: []byte("a")}, nil)
 		if last := open.Swap(c); last != nil {
 			drain()
-			time.AfterFunc(50*time.Millisecond, func() { last.Release(&link.Piece{Finish: wire.Stop}, nil) })
+			time.AfterFunc(50*time.Millisecond, func() { openaitest.To(last).Release(&link.Piece{Finish: wire.Stop}, nil) })
 		}
 		return func(wire.FinishReason) {}, nil
 	}), api.Options{Drain: 3 * time.Second, Linger: time.Nanosecond, Balanced: true})

@@ -121,7 +121,7 @@ func testScriptedAnswers(t *testing.T, libraries map[string]library) {
 // scriptedLink returns the URL of the tap's HTTP server alone, in front of a function that makes each answer.
 func scriptedLink(t *testing.T, answer func(*link.Request) link.Piece) string {
 	return "http://" + openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
-		call.Release(new(answer(&call.Request)), nil)
+		openaitest.To(call).Release(new(answer(&call.Request)), nil)
 		return func(wire.FinishReason) {}, nil
 	}, api.Options{})
 }

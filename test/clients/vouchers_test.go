@@ -39,7 +39,7 @@ func TestANewAnswerPassesOnlyIfTwoReplicasVouchForItsLane(t *testing.T) {
 			part, r := tap.Encode(&p)
 			cases[*call.Request.Seed].change(i, r)
 			s.Sign(&r.Release, "tap-0")
-			call.Send(part, &p, r.Append(nil), nil)
+			openaitest.To(call).Send(part, &p, r.Append(nil), nil)
 		}
 		return func(wire.FinishReason) {}, nil
 	}, api.Options{})

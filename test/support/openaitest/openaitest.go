@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -23,8 +24,20 @@ var models = []*wire.Model{
 	{Name: "example/plain-1.5B", Profile: wire.Profile{Context: 8192}},
 }
 
-func (Backend) Models() []*wire.Model                                { return models }
-func (b Backend) Start(c *api.Call) (func(wire.FinishReason), error) { return b(c) }
+func (Backend) Models() []*wire.Model { return models }
+
+func (b Backend) Start(c *api.Call) (func(wire.FinishReason), error) {
+	answer.New(c)
+	return b(c)
+}
+
+// To returns the writer of the response to a call that a Backend has started.
+func To(c *api.Call) *answer.Writer { return c.Source.(*answer.Writer) }
+
+// SoFar is an [answer.Receipts] that always gives the same line.
+type SoFar string
+
+func (s SoFar) ReceiptSoFar() []byte { return []byte(s) }
 
 // Serve serves a backend until the test ends, and returns its address.
 func Serve(t testing.TB, b Backend, o api.Options) string {
@@ -58,7 +71,7 @@ func Bind(c *nodetest.Cluster, tap string, call *api.Call) *Tap {
 	if call.WantsLeases {
 		call.Leases = Leases(c, tap, time.Now(), time.Now(), time.Now()).Header()
 	}
-	return &Tap{c, tap, call, call.Bind(c.Accord)}
+	return &Tap{c, tap, call, To(call).Bind(call, c.Accord)}
 }
 
 // Leases returns leases of the key with which the named tap signs. Each replica in turn gives one, with the next date.
@@ -71,10 +84,10 @@ func Leases(c *nodetest.Cluster, tap string, dates ...time.Time) (leases wire.Le
 	return leases
 }
 
-// Encode encodes the next piece, and returns what [api.Call.Send] needs.
-func (t *Tap) Encode(p *link.Piece) (*api.Part, *wire.Receipt) {
-	part := new(api.Part)
-	t.call.Encode(part, p, &wire.Hash{2})
+// Encode encodes the next piece, and returns what [answer.Writer.Send] needs.
+func (t *Tap) Encode(p *link.Piece) (*answer.Part, *wire.Receipt) {
+	part := new(answer.Part)
+	To(t.call).Encode(nil, part, p, &wire.Hash{2}, nil)
 	return part, sign(t.cluster, t.name, &wire.Receipt{Preamble: t.preamble, Coverage: part.Coverage}, part.Leaf)
 }
 
@@ -82,7 +95,8 @@ func (t *Tap) Encode(p *link.Piece) (*api.Part, *wire.Receipt) {
 func (t *Tap) Release(p *link.Piece) []byte {
 	part, r := t.Encode(p)
 	line := r.Append(nil)
-	t.call.Send(part, p, line, nil)
+	To(t.call).Send(part, p, line, nil)
+	t.call.Flush()
 	return line
 }
 

@@ -1,4 +1,4 @@
-package api
+package answer
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
@@ -19,9 +20,47 @@ func chunk(text, finish string) string {
 
 var dialects = []openai.Dialect{openai.Chat{}, openai.Responses{}, openai.Responses{SendsReferences: true}}
 
-// newCall returns a call that no connection reads.
-func newCall(d openai.Dialect, stream bool) *Call {
-	return &Call{stream: stream, wake: func() {}, encoder: d.NewEncoder(newRequest(stream), wire.Salt{1}), server: newServer(nil, Options{})}
+// A testCall is a Writer, and a client that reads only when it is asked to.
+type testCall struct {
+	*Writer
+	output
+	largest int
+	over    bool
+	cutFor  wire.FinishReason
+}
+
+type output struct {
+	body    []byte
+	refusal *openai.Error
+	last    bool
+}
+
+func (c *testCall) Write(p *api.Part) bool {
+	c.output = output{append(append(append(c.body, p.Body...), p.Comment...), p.Closing...), p.Refusal, p.Last}
+	c.largest, c.over = max(c.largest, len(p.Body)), p.Last
+	return true
+}
+
+func (c *testCall) Ended() bool               { return c.over }
+func (c *testCall) Unread() int               { return len(c.body) - c.largest }
+func (c *testCall) Cut(why wire.FinishReason) { c.cutFor = why }
+func (*testCall) Flush()                      {}
+func (*testCall) Fits(_, _ int) bool          { return true }
+func (*testCall) Charge(int)                  {}
+func (*testCall) ShortOfMemory() bool         { return false }
+
+func (c *testCall) take(reused []byte) output {
+	out := c.output
+	out.body, c.output, c.largest = append(reused[:0], out.body...), output{body: out.body[:0]}, 0
+	return out
+}
+
+func newCall(d openai.Dialect, stream bool) *testCall { return callFor(d, newRequest(stream)) }
+
+func callFor(d openai.Dialect, q *openai.Request) *testCall {
+	c := &testCall{Writer: New(&api.Call{Dialect: d, Parsed: q, Salt: wire.Salt{1}, Model: new(wire.Model)})}
+	c.client = c
+	return c
 }
 
 func newRequest(stream bool) *openai.Request {

@@ -1,4 +1,4 @@
-package api
+package answer
 
 import (
 	"bytes"
@@ -12,10 +12,10 @@ import (
 
 func TestAStreamHasTheSameBytesWheneverItsConnectionTakesThem(t *testing.T) {
 	texts := []string{"a", "b", "\"é\n", "\xf9hm", "\xf8" + string(bytes.Repeat([]byte("long"), 20)), "c", "d"}
-	endings := map[string]func(*Call){
-		"complete": func(c *Call) { c.Release(&link.Piece{Finish: wire.Stop}, []byte("receipt")) },
-		"aborted":  func(c *Call) { c.Release(&link.Piece{Finish: wire.Aborted}, []byte("receipt")) },
-		"failed":   func(c *Call) { c.Fail(openai.ErrUnavailable) },
+	endings := map[string]func(*testCall){
+		"complete": func(c *testCall) { c.Release(&link.Piece{Finish: wire.Stop}, []byte("receipt")) },
+		"aborted":  func(c *testCall) { c.Release(&link.Piece{Finish: wire.Aborted}, []byte("receipt")) },
+		"failed":   func(c *testCall) { c.Fail(openai.ErrUnavailable) },
 	}
 	for name, end := range endings {
 		for _, d := range dialects {
@@ -53,9 +53,9 @@ func TestNothingThatIsOnlyEncodedReachesTheConnection(t *testing.T) {
 		for _, secret := range []string{"uncommitted", strings.Repeat("uncommitted", 1000)} {
 			call, parts := newCall(d, true), make([]Part, 3)
 			pieces := []link.Piece{{Text: []byte("first")}, {Text: []byte(secret)}, {Finish: wire.Stop}}
-			call.ReceiptSoFar = func() []byte { return []byte("so-far") }
+			call.Receipts = soFar{}
 			for i := range pieces {
-				call.Encode(&parts[i], &pieces[i], new(wire.Hash))
+				call.Encode(nil, &parts[i], &pieces[i], new(wire.Hash), nil)
 			}
 			call.KeepAlive()
 			if got := call.take(nil); string(got.body) != openai.KeepAlive || got.last {
@@ -72,7 +72,7 @@ func TestNothingThatIsOnlyEncodedReachesTheConnection(t *testing.T) {
 			}
 		}
 		call := newCall(d, false)
-		call.Encode(new(Part), &link.Piece{Text: []byte("uncommitted"), Finish: wire.Stop}, new(wire.Hash))
+		call.Encode(nil, new(Part), &link.Piece{Text: []byte("uncommitted"), Finish: wire.Stop}, new(wire.Hash), nil)
 		early := call.take(nil)
 		call.Fail(openai.ErrUnavailable)
 		if late := call.take(nil); len(early.body)+len(late.body) > 0 || late.refusal == nil {
@@ -80,3 +80,7 @@ func TestNothingThatIsOnlyEncodedReachesTheConnection(t *testing.T) {
 		}
 	}
 }
+
+type soFar struct{}
+
+func (soFar) ReceiptSoFar() []byte { return []byte("so-far") }

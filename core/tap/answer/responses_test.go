@@ -1,4 +1,4 @@
-package api
+package answer
 
 import (
 	"bytes"
@@ -111,7 +111,7 @@ func TestAResponsesStreamHasItsEventsAndReceiptsInOrder(t *testing.T) {
 		{false, wire.Aborted, reasoning + rest + "R2 error"},
 	} {
 		call := newCall(openai.Responses{}, true)
-		call.EveryRelease = c.everyRelease
+		call.everyRelease = c.everyRelease
 		var first []byte
 		if c.everyRelease {
 			first = []byte("R1")
