@@ -53,7 +53,7 @@ A vault keeps no bookmarks. Before the first seal it therefore keeps [every repl
 
 After a power cut, nothing can show that the dead replica's disk is not the only current one. The other three now serve, and decide nothing. Serving on old copies has two dangers, which waiting had not.
 
-- The fourth may have a seal that closed a lane to which the three have since added. They stop for good once they see it, as they would for any node that remembers. Before, that state waited, and lost nothing. It needs the disks of the offices and checkers to have gone back too.
+- The fourth may have a seal that closed a lane to which the three have since added. It needs the disks of the offices and checkers to have gone back too. At first any forgotten seal stopped the three for good, which [was a bug](bugs/late-fourth-replica-ends-the-accord.md). They now take the seal.
 - A restored tap may write a second history of a lane that only the fourth has. That would have convicted it of a fork. A lane that was claimed during the wait, and has two claims, therefore gives `records-lost` instead. A tap that forks such a lane on purpose leaves its site unconfirmed.
 
 The one amendment that is decided meanwhile is that which replaces the absent replica's key. Otherwise a replica whose key is gone would end the accord.

@@ -70,6 +70,9 @@ func (c companion) copyFromAbsent(ctx context.Context, state rules.State) (errs 
 		if err == nil {
 			err = c.copyAndCloseRounds(ctx, []string{name})
 		}
+		if err == nil { // Otherwise its records could be measured as lost.
+			err = c.lanes.CopyRecordsOf(ctx, name)
+		}
 		if err == nil {
 			c.change(func(state rules.State) kv.Txn { return state.NotePresent(name) })
 		}
@@ -94,4 +97,14 @@ func (g *guard) checkMayDecide(state rules.State, value []byte) error {
 			rules.ErrNotYet, strings.Join(recovery.Names(waits), ", "))
 	}
 	return nil
+}
+
+// noteContradiction acts on proof that a state lacks something which a majority has signed, and returns an error that says so.
+// The history is lost only if no absent replica can bring that back.
+func (g *guard) noteContradiction(state rules.State, why string) error {
+	if !state.LacksAReplica() {
+		return g.recordRollback(why)
+	}
+	g.change(func(rules.State) kv.Txn { return rules.NoteBehind() })
+	return fmt.Errorf("these disks are old copies (%s): start %s, on its own disk", why, strings.Join(state.AbsentReplicas(), ", "))
 }

@@ -69,7 +69,7 @@ func (c *cleaner) noteAttendance(state rules.State) {
 
 func (c *cleaner) prove(state rules.State) {
 	proved := *c.proved.Load()
-	proved.Archived = state.LastArchived()
+	proved.Last, proved.Archived = state.Seal(state.LastSealed()), state.LastArchived()
 	if expired := state.LastExpired(); expired > c.expired {
 		proved.OldestKept, c.expired = state.Seal(expired+1), expired
 	}

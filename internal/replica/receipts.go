@@ -313,11 +313,6 @@ func (r *receipts) saveForks(ctx context.Context, state rules.State) error {
 			r.forks.Delete(id)
 			continue
 		}
-		for _, name := range state.AbsentReplicas() { // If one history is from there, so is the claim that explains it.
-			asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
-			_, _ = r.copier.copyPeer(asking, name, 0)
-			cancel()
-		}
 		if err := r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.LaneForked, Subject: id.Tap, Number: id.Number}, Fork: fork}); err != nil {
 			return err
 		}

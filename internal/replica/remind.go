@@ -202,7 +202,7 @@ func (r *reminders) checkReminder(ctx context.Context, reminder *wire.Reminder) 
 		return rejected(err)
 	}
 	if why := state.Contradiction(reminder); why != "" {
-		return r.guard.recordRollback(why)
+		return r.guard.noteContradiction(state, why)
 	}
 	if foreign {
 		return r.guard.recordRollback(rules.SecondGenesis)
@@ -235,7 +235,7 @@ func (r *reminders) checkInclusion(ctx context.Context, data []byte) error {
 		return rejected(errors.New("not a proof that a majority has cosigned"))
 	}
 	if why := state.ContradictsCosigned(n.Epoch, n.Path.EpochRoot, n.Path.Cosignatures[0].LogRoot); why != "" {
-		return r.guard.recordRollback(why)
+		return r.guard.noteContradiction(state, why)
 	}
 	return nil
 }

@@ -74,11 +74,6 @@ func (b *base) save(facts ...wire.Fact) {
 			if state.Lacks(f) && state.OverQuota(f, b.self.Name) {
 				return kv.Txn{}
 			}
-			if p, ok := f.(*wire.Published); ok && b.lanes.Err() == nil {
-				if why := state.ForgottenSeal(p, b.self.Name); why != "" {
-					return rules.RecordRollback(why)
-				}
-			}
 			return state.Save(f)
 		})
 		switch f.(type) {

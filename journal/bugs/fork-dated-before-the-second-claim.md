@@ -8,4 +8,4 @@
 
 **Fix.** A replica measures no fork of a lane that was claimed during the wait, until the wait is over. It has copied the absent replica's facts by then. Nothing could be dated during the wait anyway, so a true fork is found no later.
 
-**Test.** That test now passed 20 runs of 20. `TestAForkWhileAReplicaIsAwaitedIsFoundOnceItReturns` guards the cheat's side.
+**Test.** That test now passed 20 runs of 20. `TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied` forces the order, and fails without the fix. `TestAForkWhileAReplicaIsAwaitedIsFoundOnceItReturns` guards the cheat's side.

@@ -273,31 +273,6 @@ func TestThreeSoundReplicasServeAfterAPowerCutAndDecideNothingWithoutTheFourth(t
 	}
 }
 
-// Every other node goes back, so that the three cannot tell it from a power cut.
-func TestNoEpochIsSealedAgainWhileTheOneReplicaThatRemembersIsAway(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h")
-		c.AllowHalt()
-		c.WaitSealed(1)
-		time.Sleep(2 * time.Second)
-		restore := c.backUpAll(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
-		c.WaitSealed(2)
-		time.Sleep(time.Second)
-		c.Kill("replica-3")
-		restore()
-		c.startThreeAfterAPowerCut()
-		if bubble.Within(8*time.Second, func() bool { return c.Progress().Published > 1 }) {
-			t.Fatal("epoch 2 has a second root")
-		}
-		c.Restart("replica-3")
-		bubble.Eventually(t, "the replicas to stop", func() bool {
-			running := func(name string) bool { return !strings.Contains(fmt.Sprint(c.Ready(name)), "went back in time") }
-			return len(slices.DeleteFunc(c.Names("replica"), running)) >= 2
-		})
-	})
-}
-
 // In the lost time the tap had opened its second lane, which only the fourth replica remembers.
 func TestALaneThatARestoredTapOpensAgainIsNoFork(t *testing.T) {
 	longUnderRace(t)

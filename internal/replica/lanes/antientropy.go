@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/wire"
@@ -79,6 +80,13 @@ func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 // copyMissing copies the records and blobs that the inventory r lists, and fails if this replica still lacks some.
 // states is what mergeInventory returned for r. pick chooses which of the permanent blobs to copy now.
 func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logstore.State, pick blobPicker) error {
+	if err := inc.copyMissingRecords(ctx, r, states); err != nil {
+		return err
+	}
+	return inc.copyMissingBlobs(ctx, r, pick)
+}
+
+func (inc *incarnation) copyMissingRecords(ctx context.Context, r reply, states []logstore.State) error {
 	heads := make([]*wire.Head, len(states))
 	for i := range states {
 		heads[i] = &states[i].Head
@@ -87,6 +95,9 @@ func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logst
 		}
 	}
 	for i, status := range inc.pullRecords(ctx, r.from, heads, inc.copyPriority()) {
+		if status == pb.HeadStatus_DIVERGED {
+			inc.yieldToSeal(ctx, r.from, heads[i].Lane)
+		}
 		own, _ := inc.logStore.Lane(heads[i].Lane)
 		lacking := heads[i].Size > own.Head.Size && heads[i].Size >= own.Pruned
 		// A forked lane cannot be copied until a seal has chosen between its histories.
@@ -95,7 +106,41 @@ func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logst
 			return fmt.Errorf("replica %d did not give lane %s up to %d", r.from, heads[i].Lane, heads[i].Size)
 		}
 	}
-	return inc.copyMissingBlobs(ctx, r, pick)
+	return nil
+}
+
+// CopyRecordsOf returns nil once this replica has synced every record that the named one held, but for those of forked lanes.
+func (s *Store) CopyRecordsOf(ctx context.Context, replica string) error {
+	inc, err := s.ready()
+	if err != nil {
+		return err
+	}
+	r, err := inc.askOne(ctx, slices.Index(s.accord().Replicas(), replica), inventory, shortTimeout)
+	if err != nil {
+		return err
+	}
+	states, err := inc.mergeInventory(r)
+	if err != nil {
+		return err
+	}
+	return errors.Join(inc.copyMissingRecords(ctx, r, states), inc.logStore.Sync())
+}
+
+// yieldToSeal replaces this replica's records of a forked lane with the source's, if they contradict the last seal.
+// A majority can be in that state only if it was restored from copies, and no later seal could then be endorsed.
+func (inc *incarnation) yieldToSeal(ctx context.Context, source int, id wire.LaneID) {
+	if inc.Proved == nil || inc.Proved().Last == nil {
+		return
+	}
+	sealed := inc.Proved().Last.Entry(id)
+	if sealed == nil {
+		return
+	}
+	heads := []*wire.Head{&sealed.Head}
+	if inc.pullRecords(ctx, source, heads, inc.copyPriority())[0] == pb.HeadStatus_DIVERGED {
+		inc.logStore.Discard(id)
+		inc.pullRecords(ctx, source, heads, inc.copyPriority())
+	}
 }
 
 // pullRecords copies from one replica the records that this one lacks under the given heads, for as long as

@@ -14,6 +14,7 @@ import (
 // Proved is what a replica has verified from published seals and evidence bundles. The zero value proves nothing.
 type Proved struct {
 	Ends       map[wire.LaneID]wire.Head // the heads at which lanes were closed; it may lack those that have wholly expired
+	Last       *wire.Seal                // nil if there is none
 	OldestKept *wire.Seal                // the records of all earlier epochs have expired; nil if none have
 	Archived   uint64                    // the last epoch whose blobs are no longer needed
 }

@@ -5,14 +5,16 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 )
 
 // Three of four replicas may start together while the fourth is dead. They then serve, but their disks could be old
 // copies, with the fourth's the only current one. This file keeps what follows from that.
 //
 //   - They decide no slot until they have copied from the fourth, or a rollback is ruled out: see package recovery.
-//   - If the fourth brings a seal that they have forgotten, they stop for good, as they would for any other node. They may
-//     have taken records for a lane which that seal has closed.
+//   - A node that remembers more than they do is not heard meanwhile. It stops them only if the fourth has no more either.
+//   - They take the seals that the fourth brings, as any replica does that has lagged. What they have served goes into the
+//     next epoch, unless one of those seals has closed its lane, or has another history of it. Then its records are lost.
 //   - A tap that was restored with them may open a lane whose number the fourth has seen used. That is no fork.
 
 // AbsentReplicas names those without which this replica has caught up, and from which it has not copied since.
@@ -59,13 +61,21 @@ func (s State) ReplacesAnAbsentReplica(value []byte) bool {
 	})
 }
 
-// ForgottenSeal says how a published seal shows that the named replica has served on an old copy, or returns "".
-func (s State) ForgottenSeal(p *wire.Published, replica string) (why string) {
-	own := func(co wire.Cosignature) bool { return co.Signer == replica }
-	if p.Seal.Epoch <= s.LastSealed() || !s.LacksAReplica() || !slices.ContainsFunc(p.Cosignatures, own) {
-		return ""
+// NoteBehind returns the change after which nothing but the absent replicas' return ends the wait for them.
+func NoteBehind() kv.Txn { return put(behindKey.entry("yes")) }
+
+// oweIfServed returns the note that a lane's records are owed, if it has taken any during the wait. They are here now, but
+// a forgotten seal may yet displace them.
+func (s State) oweIfServed(end recovery.LaneEnd) []kv.Entry {
+	if !s.LacksAReplica() || end.Size <= max(coldSizes.at(end.Lane).get(s), owed.at(end.Lane).get(s).Size) {
+		return nil
 	}
-	return s.ContradictsCosigned(p.Seal.Epoch, p.Seal.Root(), p.Seal.LogRoot())
+	return []kv.Entry{owed.at(end.Lane).entry(debt{Debt: recovery.Debt{LaneEnd: end, Epoch: s.LastSealed() + 1}})}
+}
+
+// isDisplaced reports, at the end of the wait, whether a forgotten seal has another history of a lane.
+func (s State) isDisplaced(id wire.LaneID) bool {
+	return s.wasUsedTwice(id) && (s.hasEnded(id) || HeadIn(s.Seal(s.LastSealed()), id).Size > 0)
 }
 
 // IsReopened reports whether a lane was claimed while a replica was awaited.

@@ -50,7 +50,11 @@ func (s State) NextBookmark(size func(wire.LaneID) uint64) (*recovery.Bookmark, 
 			b.Lanes = append(b.Lanes, recovery.LaneEnd{Lane: id, Tag: claim.Tag(), Size: records})
 		}
 	}
-	return b, put(countKey.entry(b.Count))
+	change := put(countKey.entry(b.Count))
+	for _, end := range b.Lanes {
+		change.Put = append(change.Put, s.oweIfServed(end)...)
+	}
+	return b, change
 }
 
 // chainPledged returns a [recovery.Bookmark.Chain].
@@ -200,7 +204,7 @@ func (s State) SettleOwed(replica string, size func(wire.LaneID) uint64) (lost [
 		if end.settledIn > 0 || s.AwaitsRecords(end.Lane.Tap) || s.LacksAReplica() {
 			continue
 		}
-		if s.lacksRecords(end.LaneEnd, size) {
+		if s.lacksRecords(end.LaneEnd, size) || s.isDisplaced(end.Lane) {
 			lost = append(lost, s.measureLostRecords(end.Lane, end.Epoch, replica)...)
 		}
 		change.Put = append(change.Put, owed.at(end.Lane).entry(debt{end.Debt, s.LastSealed() + 1}))

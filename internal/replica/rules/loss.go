@@ -195,10 +195,10 @@ func (s State) hasLaterKey(release *wire.Release, cold wire.LaneID) bool {
 }
 
 // TidyColdNotes deletes the notes on lanes that have grown since the cold start, and so cannot have lost their ends in it. It gives
-// the present date to those that have none.
+// the present date to those that have none. Growth shows nothing while a replica is awaited, whose seal may have closed the lane.
 func (s State) TidyColdNotes(size func(wire.LaneID) uint64) (change kv.Txn) {
 	for _, id := range coldSizes.lanes(s) {
-		if s.IsOpen(id) && !coldTap(id.Tap).exists(s) && size(id) > coldSizes.at(id).get(s) {
+		if s.IsOpen(id) && !coldTap(id.Tap).exists(s) && !s.LacksAReplica() && size(id) > coldSizes.at(id).get(s) {
 			change.DeletePrefix = append(change.DeletePrefix, coldSizes.at(id).name, coldEpochs.at(id).name)
 		} else if !coldEpochs.at(id).exists(s) {
 			change.Put = append(change.Put, coldEpochs.at(id).entry(s.coldEpoch()))

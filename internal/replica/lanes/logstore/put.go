@@ -234,6 +234,14 @@ func (s *Store) Forget(id wire.LaneID, proof disk.Loss) {
 	s.forget(l)
 }
 
+// Discard fences a lane, and drops its records. The caller must have proof that a seal has chosen another history.
+func (s *Store) Discard(id wire.LaneID) {
+	s.RaiseFlags(id, Flags{Fenced: true})
+	l := s.lock(id)
+	defer l.mu.Unlock()
+	s.forget(l)
+}
+
 func (s *Store) forget(l *lane) {
 	empty := tile.New(s.disk, l.id)
 	s.cutBack(l, &entry{kind: tailEntry, data: empty.Tail(), head: &wire.Head{Lane: l.id}})

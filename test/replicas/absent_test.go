@@ -1,0 +1,151 @@
+package replicas
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// Every other node goes back, so that the three cannot tell it from a power cut, and serve.
+func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
+	longUnderRace(t)
+	for name, test := range map[string]struct {
+		restarts int    // of the tap, in the lost time; it then uses a lane's number again
+		cutOff   bool   // the tap keeps running, and misses the seal that closes its lane
+		late     string // a node that keeps its disk, and starts during the wait
+		together bool   // the three start again with the fourth
+		amended  bool
+		expired  bool // the receipts of the lost time
+	}{
+		"plainly":                               {},
+		"with an amendment":                     {amended: true},
+		"a late checker remembers too":          {late: "checker-1"},
+		"all four restart":                      {together: true},
+		"receipts have expired":                 {expired: true},
+		"a sealed lane is opened again":         {restarts: 1},
+		"an expired lane is opened again":       {restarts: 1, expired: true},
+		"a closed lane is opened again":         {restarts: 2},
+		"a closed lane is, and all four return": {restarts: 2, together: true},
+		"a closed lane goes on":                 {cutOff: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				flags := []string{"--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h", "--policy=gap_budget=1h"}
+				if test.expired {
+					flags = append(flags, "--policy=receipt_window=12s")
+				}
+				c, displaced := unwatched(t, flags...), test.restarts > 0 || test.cutOff
+				c.WaitSealed(1)
+				time.Sleep(2 * time.Second)
+				kept := []string{"replica-3", test.late}
+				if test.cutOff {
+					c.Isolate("tap-0")
+					time.Sleep(time.Second)
+					kept = append(kept, "tap-0")
+				}
+				restored := slices.DeleteFunc(c.Names(), func(name string) bool { return slices.Contains(kept, name) })
+				restoreDisks, restoreAccord := c.backUpAll(restored...), c.BackupAccord()
+				var sealed []bubble.Answer
+				for range test.restarts {
+					c.Restart("tap")
+					sealed = append(sealed, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
+				}
+				if test.amended {
+					c.Amend(c.SetPolicy("samples=3"))
+				}
+				if !test.cutOff {
+					sealed = append(sealed, c.Chat(2)...)
+				}
+				last := c.Progress().Sealed + 3
+				if test.expired {
+					last += 5
+				}
+				c.WaitClosed(last)
+				before := c.Epochs()[:last]
+				c.Kill("replica-3")
+				if test.late != "" {
+					c.Kill(test.late)
+				}
+				restoreDisks()
+				restoreAccord(restored...)
+				c.Heal()
+				c.Restart(restored...)
+				time.Sleep(8 * time.Second)
+				meanwhile := c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+				if test.late != "" {
+					c.Restart(test.late)
+				}
+				if bubble.Within(6*time.Second, func() bool { return c.Progress().Published > 1 }) {
+					t.Fatal("epoch 2 has a second root")
+				}
+
+				if test.together {
+					c.Kill("replica")
+					c.Restart("replica")
+				} else {
+					c.Restart("replica-3")
+				}
+				c.WaitReady("replica")
+				time.Sleep(3 * time.Second)
+				if displaced { // A tap serves no more once a seal has left out what it released.
+					c.Restart("tap")
+				}
+				after := c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+				c.WaitClosed(c.Progress().Sealed + 2)
+				for i, e := range c.Epochs()[:last] {
+					if e.Root != before[i].Root {
+						t.Errorf("epoch %d has another root", i+1)
+					}
+				}
+				if strings.Contains(c.Log("replica"), "went back in time") {
+					t.Error("a replica has stopped for good")
+				}
+				c.WantSealed(after)
+				if !test.expired && !test.cutOff {
+					c.WantSealed(sealed...)
+				}
+				if !displaced {
+					c.wantNoRecordsLost("no lane has two histories")
+					if !test.expired {
+						c.WantSealed(meanwhile)
+					}
+				} else {
+					c.waitRecordsLost("tap-0")
+					r, err := evidence.ParseReceipt(meanwhile.Receipt)
+					c.must(err)
+					_, _ = c.Ledger().Complain(t.Context(), r.Release)
+				}
+				c.WaitClosed(c.Progress().Sealed + 2)
+				c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool {
+					return f.Kind() == "concealment" || f.Kind() == "reveal-missed"
+				})
+			})
+		})
+	}
+}
+
+// The fourth replica shows the others its history of a lane at once, and they can copy its claim only later.
+func TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
+		c.Restart("tap")
+		c.Chat(2)
+		c.Kill("replica-3")
+		restore()
+		c.startThreeAfterAPowerCut()
+		heal := c.CutPort(c.Node("replica-3").Addr, c.Names("replica")[:3]...)
+		c.Restart("replica-3")
+		time.Sleep(6 * time.Second)
+		heal()
+		c.waitRecordsLost("tap-0")
+		time.Sleep(5 * time.Second)
+		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
+	})
+}
