@@ -1,11 +1,10 @@
 package link
 
 import (
-	"crypto/sha256"
-	"encoding"
 	"encoding/binary"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/sha"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -23,66 +22,36 @@ type Transcript struct {
 	legacy     bool
 	finish     wire.FinishReason // these two are those of the latest piece
 	usage      wire.Usage
-	text, meta hashState
-}
-
-// A hashState is a running SHA-256, as crypto/sha256 marshals it. Unlike a [hash.Hash], it is stored inside its exchange,
-// with no pointer to follow. A tap has thousands of slow answers open, and a cache miss takes longer than hashing a token.
-type hashState [108]byte
-
-// startHash returns the state after the given input.
-func startHash(input ...[]byte) (s hashState) {
-	_, _ = sha256.New().(encoding.BinaryAppender).AppendBinary(s[:0]) // cannot fail
-	s.write(input...)
-	return s
-}
-
-func (s *hashState) write(input ...[]byte) {
-	h := sha256.New()
-	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(s[:]) // cannot fail, since code checks what it reads
-	for _, b := range input {
-		h.Write(b)
-	}
-	_, _ = h.(encoding.BinaryAppender).AppendBinary(s[:0])
-}
-
-// sum returns the hash of the input so far, followed by last. It does not change s.
-func (s *hashState) sum(last []byte) (sum wire.Hash) {
-	h := sha256.New()
-	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(s[:])
-	h.Write(last)
-	h.Sum(sum[:0])
-	return sum
-}
-
-func (s *hashState) code(c *canon.Coder) {
-	state := s[:]
-	c.Bytes(&state)
-	if c.Reading() {
-		valid := len(state) == len(s) && sha256.New().(encoding.BinaryUnmarshaler).UnmarshalBinary(state) == nil
-		c.Require(valid, "bad hash state")
-		copy(s[:], state)
-	}
+	text, meta sha.State
 }
 
 // NewTranscript starts the transcript of an exchange, and hashes its request.
 func NewTranscript(a *wire.Accord, x *Exchange) *Transcript {
-	date := binary.BigEndian.AppendUint32(nil, uint32(x.Date))
+	t := new(Transcript)
+	t.begin(a, x).Write(x.Prompt)
+	return t
+}
+
+// begin hashes the request up to the bytes of its prompt, and returns the hash into which those go.
+func (t *Transcript) begin(a *wire.Accord, x *Exchange) *sha.State {
+	date := binary.BigEndian.AppendUint32(make([]byte, 0, 256), uint32(x.Date))
 	if x.Legacy {
-		return &Transcript{
+		*t = Transcript{
 			legacy: true,
-			text:   startHash(a.Domain("text"), x.TextSalt[:], x.appendHead(nil), x.Prompt),
-			meta:   startHash(a.Domain("metadata"), x.MetaSalt[:], date),
+			text:   sha.Start(a.Domain("text"), x.TextSalt[:], x.appendHead(nil)),
+			meta:   sha.Start(a.Domain("metadata"), x.MetaSalt[:], date),
 		}
+		return &t.text
 	}
 	// A digest continues the metadata hash. The zero makes it a leaf hash, which goes into a frame's tree as it is.
-	meta := startHash([]byte{0}, a.Domain("exchange"), x.TextSalt[:], x.MetaSalt[:], x.appendHead(date), x.Prompt)
-	return &Transcript{text: newTextHash(a, x), meta: meta}
+	meta := sha.Start([]byte{0}, a.Domain("exchange"), x.TextSalt[:], x.MetaSalt[:], x.appendHead(date))
+	*t = Transcript{text: newTextHash(a, x), meta: meta}
+	return &t.meta
 }
 
 // newTextHash returns the text hash of an exchange that is not legacy, before any of its answer.
-func newTextHash(a *wire.Accord, x *Exchange) hashState {
-	return startHash(a.Domain("answer"), x.TextSalt[:])
+func newTextHash(a *wire.Accord, x *Exchange) sha.State {
+	return sha.Start(a.Domain("answer"), x.TextSalt[:])
 }
 
 // appendHead appends the request's encoding, up to the bytes of its prompt.
@@ -95,23 +64,24 @@ func appendEnding(b []byte, finish wire.FinishReason, u wire.Usage) []byte {
 	if finish == wire.Open {
 		return b
 	}
-	b = append(b, endMarker, byte(finish))
-	for _, count := range [...]uint32{u.Prompt, u.Completion, u.Reasoning} {
-		b = binary.BigEndian.AppendUint32(b, count)
-	}
-	return b
+	return u.AppendTo(append(b, endMarker, byte(finish)))
 }
 
 // Add hashes the exchange's next piece.
 func (t *Transcript) Add(p *Piece) {
-	t.text.write(p.Text, appendEnding(make([]byte, 0, 2+wire.UsageSize), p.Finish, p.Usage))
+	profile := t.count(p)
+	t.text.Write(p.Text, appendEnding(make([]byte, 0, 2+wire.UsageSize), p.Finish, p.Usage))
+	t.meta.Write(profile, p.Metadata)
+}
+
+// count notes a piece, but does not hash it. For the first, it returns the profile's digest, which precedes the metadata.
+func (t *Transcript) count(p *Piece) (profile []byte) {
 	if !t.started {
-		t.meta.write(p.Profile[:])
-		t.started = true
+		profile, t.started = p.Profile[:], true
 	}
-	t.meta.write(p.Metadata)
 	t.finish, t.usage = p.Finish, p.Usage
 	t.extent = Extent{t.extent.Text + uint32(len(p.Text)), t.extent.Metadata + uint32(len(p.Metadata)), p.Finish != wire.Open}
+	return profile
 }
 
 // Prefetch brings what Add will read into the processor's cache, where a slow stream's state never stays until its
@@ -129,21 +99,26 @@ func (t *Transcript) Extent() Extent { return t.extent }
 type Hashes struct{ Text, Metadata wire.Hash }
 
 // Hashes returns the hashes so far.
-func (t *Transcript) Hashes() Hashes { return Hashes{t.text.sum(nil), t.meta.sum(nil)} }
+func (t *Transcript) Hashes() Hashes { return Hashes{t.text.Sum(nil), t.meta.Sum(nil)} }
 
 // Digest returns what a tap commits for the exchange so far, in a record with the given nonce.
-func (t *Transcript) Digest(nonce wire.Nonce) wire.Hash { return t.digest(t.text.sum(nil), nonce) }
+func (t *Transcript) Digest(nonce wire.Nonce) wire.Hash { return t.digest(t.text.Sum(nil), nonce) }
 
 // digest is Digest for a given text hash. It binds all else that an opening says of the text, since a checker cannot
 // test that against the hash. Otherwise whoever stole a tap's key could have a true answer replayed to another end.
 func (t *Transcript) digest(text wire.Hash, nonce wire.Nonce) wire.Hash {
 	if t.legacy {
-		return wire.Digest(text, wire.Blind(nonce, t.meta.sum(nil)))
+		return wire.Digest(text, wire.Blind(nonce, t.meta.Sum(nil)))
 	}
-	b := append(appendEnding(make([]byte, 0, 128), t.finish, t.usage), text[:]...)
+	return t.meta.Sum(t.appendSuffix(make([]byte, 0, 128), &text, &nonce))
+}
+
+// appendSuffix appends what a digest adds to the metadata hash.
+func (t *Transcript) appendSuffix(b []byte, text *wire.Hash, nonce *wire.Nonce) []byte {
+	b = append(appendEnding(b, t.finish, t.usage), text[:]...)
 	b = binary.BigEndian.AppendUint32(b, t.extent.Text)
 	b = binary.BigEndian.AppendUint32(b, t.extent.Metadata)
-	return t.meta.sum(append(b, nonce[:]...))
+	return append(b, nonce[:]...)
 }
 
 // Code saves or restores the transcript's state, so that hashing can resume in the middle of an answer.
@@ -166,6 +141,6 @@ func (t *Transcript) Code(c *canon.Coder) {
 		canon.Enum(c, &t.finish, wire.Worked)
 		t.usage.Code(c)
 	}
-	t.text.code(c)
-	t.meta.code(c)
+	t.text.Code(c)
+	t.meta.Code(c)
 }

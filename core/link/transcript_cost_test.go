@@ -29,3 +29,51 @@ func BenchmarkHashingAPiece(b *testing.B) {
 		wire.NodeHash(d, d) // a tree has one interior node for each leaf
 	}
 }
+
+// hashTokens does a tap's hashing for one token of each of many streams.
+func hashTokens(together bool) func() {
+	const streams = 1024
+	transcripts, sent, event := make([]link.Transcript, streams), make([]link.Sent, streams), make([]byte, 190)
+	for i := range streams {
+		prompt := make([]byte, i)
+		transcripts[i], sent[i] = *link.NewTranscript(new(wire.Accord), &link.Exchange{Request: link.Request{Prompt: prompt}}), link.NewSent(prompt)
+		transcripts[i].Add(&link.Piece{Text: prompt})
+	}
+	digests, leaves := make([]wire.Hash, streams, 2*streams), make([]wire.Hash, streams, 2*streams)
+	var preamble wire.Hash
+	var coverage wire.Coverage
+	return func() {
+		h := link.NewHasher()
+		for i := range streams {
+			if together {
+				h.AddSent(&sent[i], event)
+				h.Leaf(&leaves[i], &sent[i], &preamble, &coverage)
+				h.Add(&transcripts[i], token)
+				h.Digest(&digests[i], &transcripts[i], wire.Nonce{})
+			} else {
+				sent[i].Add(event)
+				transcripts[i].Add(token)
+				leaves[i], digests[i] = sent[i].Leaf(&preamble, &coverage), transcripts[i].Digest(wire.Nonce{})
+			}
+		}
+		h.Close()
+		wire.NewTree(digests)
+		wire.NewTree(leaves)
+	}
+}
+
+func TestAHasherAllocatesNothingForAToken(t *testing.T) {
+	if n := testing.AllocsPerRun(20, hashTokens(true)); n > 8 {
+		t.Errorf("%v allocations for a frame of 1,024 tokens", n)
+	}
+}
+
+func BenchmarkAllHashingOfAToken(b *testing.B) {
+	for name, together := range map[string]bool{"apart": false, "together": true} {
+		b.Run(name, func(b *testing.B) {
+			for n, frame := 0, hashTokens(together); n < b.N; n += 1024 {
+				frame()
+			}
+		})
+	}
+}

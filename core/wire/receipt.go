@@ -212,12 +212,20 @@ type Coverage struct {
 func (v *Coverage) AppendTo(b []byte) []byte {
 	b = append(append(b, v.Blind[:]...), byte(v.Finish))
 	if v.Finish.Complete() {
-		b = append(b, canon.Append(make([]byte, 0, UsageSize), new(v.Usage).Code)...)
+		b = v.Usage.AppendTo(b)
 	}
 	if v.Finish != Open {
 		b = append(b, v.Closing[:]...)
 	}
 	return binary.BigEndian.AppendUint64(b, v.Length)
+}
+
+// AppendTo appends what Code would, and allocates nothing.
+func (u Usage) AppendTo(b []byte) []byte {
+	for _, count := range [...]uint32{u.Prompt, u.Completion, u.Reasoning} {
+		b = binary.BigEndian.AppendUint32(b, count)
+	}
+	return b
 }
 
 // ReceiptPrefix starts a receipt's text.

@@ -16,14 +16,14 @@ import (
 // Both parties must read and trust all that the tap links. So it may grow only on purpose: by raising maxLines, or by adding
 // a module to the table in the auditor's guide.
 const (
-	maxLines = 31_000 // our own, with comments and empty lines, but without generated code
+	maxLines = 32_000 // our own, with comments and empty lines, but without generated code
 	guide    = "../../../docs/inspect/tap.md"
 	core     = "github.com/tapseal/tapseal/core/"
 )
 
 type goPackage struct {
 	ImportPath, Dir string
-	GoFiles         []string
+	GoFiles, SFiles []string
 	Module          *struct {
 		Path string
 		Main bool
@@ -34,7 +34,7 @@ func (p goPackage) isOurs() bool { return p.Module != nil && p.Module.Main }
 
 // list runs "go list" for the system that a tap runs.
 func list(t *testing.T, args ...string) (packages []goPackage) {
-	cmd := exec.Command("go", append([]string{"list", "-json=ImportPath,Dir,GoFiles,Module"}, args...)...)
+	cmd := exec.Command("go", append([]string{"list", "-json=ImportPath,Dir,GoFiles,SFiles,Module"}, args...)...)
 	cmd.Env = append(os.Environ(), "GOOS=linux", "CGO_ENABLED=0", "GOFLAGS=")
 	out, err := cmd.Output()
 	for decoder := json.NewDecoder(bytes.NewReader(out)); err == nil && decoder.More(); {
@@ -75,7 +75,7 @@ func TestTheTapDoesNotGrow(t *testing.T) {
 	total := 0
 	for _, p := range slices.DeleteFunc(list(t, "-deps", "."), func(p goPackage) bool { return !p.isOurs() }) {
 		lines := 0
-		for _, name := range p.GoFiles {
+		for _, name := range slices.Concat(p.GoFiles, p.SFiles) {
 			if text := read(t, filepath.Join(p.Dir, name)); !generated.Match(text) {
 				lines += bytes.Count(text, []byte("\n"))
 			}

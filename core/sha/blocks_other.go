@@ -1,0 +1,7 @@
+//go:build !amd64 || purego
+
+package sha
+
+var paired = false
+
+func blocks(_, _ *[32]byte, _, _ *byte, _ int) { panic("this processor has no paired SHA-256") }
