@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+	protobuf "google.golang.org/protobuf/proto"
 )
 
 // maxFields limits the fields and list elements at the top level of one message. It is far above what any
@@ -32,14 +33,16 @@ func (c boundedCodec) Marshal(v any) (mem.BufferSlice, error) {
 type Borrower func(encoded []byte) error
 
 func (c boundedCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	borrow, borrows := v.(Borrower)
-	// A field takes at least two bytes, so a small message cannot have too many.
-	if data.Len() <= 2*maxFields && !borrows {
-		return c.CodecV2.Unmarshal(data, v)
-	}
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
-	for rest, fields := whole.ReadOnlyData(), 0; len(rest) > 0; fields++ {
+	return unmarshal(whole.ReadOnlyData(), v)
+}
+
+// unmarshal decodes a message, or lends its encoding to a [Borrower].
+func unmarshal(encoded []byte, v any) error {
+	borrow, borrows := v.(Borrower)
+	// A field takes at least two bytes, so a small message cannot have too many.
+	for rest, fields := encoded, 0; len(rest) > 0 && (borrows || len(encoded) > 2*maxFields); fields++ {
 		_, _, n := protowire.ConsumeField(rest)
 		if n < 0 || fields == maxFields {
 			return errors.New("the message is malformed, or has too many fields")
@@ -47,7 +50,7 @@ func (c boundedCodec) Unmarshal(data mem.BufferSlice, v any) error {
 		rest = rest[n:]
 	}
 	if borrows {
-		return borrow(whole.ReadOnlyData())
+		return borrow(encoded)
 	}
-	return c.CodecV2.Unmarshal(mem.BufferSlice{whole}, v)
+	return protobuf.Unmarshal(encoded, v.(protobuf.Message))
 }

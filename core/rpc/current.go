@@ -79,7 +79,8 @@ func (s *Stream) compareVersions(ctx context.Context) error {
 	defer s.mu.Unlock()
 	s.peerHas, s.shared = theirs.Amendments, a.At(0)
 	s.shareAmendments()
-	return s.check(s.socket.push())
+	s.push()
+	return context.Cause(s.ctx)
 }
 
 // shareAmendments sends the amendments that the peer lacks, if it would take them. The caller holds s.mu.

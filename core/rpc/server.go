@@ -152,7 +152,8 @@ func (srv *Server) serveStream(conn net.Conn, under *socket, info callerInfo, me
 	}
 	_ = conn.SetDeadline(time.Time{}) // clear the handshake's deadline
 	ctx, err := srv.admit(srv.running, info.State, method)
-	stream := srv.endpoint.newStream(ctx, Caller(ctx), conn, under)
+	stream := srv.endpoint.newStream(ctx, Caller(ctx), method, conn, under)
+	stream.serving = true
 	switch handle := srv.streams[method]; {
 	case err != nil:
 		stream.end(err)

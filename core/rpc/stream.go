@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -9,15 +10,17 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -38,8 +41,8 @@ const (
 	packetHeader = 5
 )
 
-// Each end sends a heartbeat every heartbeatEvery. A peer is taken for dead if it misses about maxSilence
-// heartbeats in a row while a send or receive is waiting for it. That takes as long as for a gRPC connection (alive.go).
+// Each end sends a heartbeat every heartbeatEvery, unless it has sent something else. A peer is taken for dead if it misses
+// about maxSilence heartbeats in a row while a send or receive is waiting for it. That takes as long as for a gRPC connection (alive.go).
 const (
 	heartbeatEvery = deadAfter / maxSilence
 	maxSilence     = 6
@@ -59,6 +62,8 @@ type Stream struct {
 
 	endpoint *Endpoint
 	peer     wire.Node
+	method   string
+	serving  bool  // this is the handler's end
 	refused  error // why the stream could not begin, if it could not
 
 	ctx     context.Context
@@ -70,7 +75,8 @@ type Stream struct {
 	in      packetReader                // owned by the receiver
 
 	mu      sync.Mutex
-	out     []byte       // the senders' reusable buffer
+	out     []byte       // packets that have yet to be encrypted
+	wrote   bool         // since the last heartbeat was due
 	shared  *wire.Accord // the last accord that the peer was brought up to; nil until both have stated their versions
 	peerHas uint32       // how many amendments the peer has, or has been sent
 }
@@ -108,7 +114,7 @@ func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream
 	if err != nil {
 		return nil, err
 	}
-	s := e.newStream(ctx, peer, conn, under)
+	s := e.newStream(ctx, peer, method, conn, under)
 	s.refused = s.compareVersions(attempt)
 	if s.refused != nil {
 		conn.Close()
@@ -117,8 +123,8 @@ func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream
 	return s, nil
 }
 
-func (e *Endpoint) newStream(ctx context.Context, peer wire.Node, conn io.ReadWriteCloser, under *socket) *Stream {
-	s := &Stream{endpoint: e, peer: peer, conn: conn, in: packetReader{from: conn}, socket: under}
+func (e *Endpoint) newStream(ctx context.Context, peer wire.Node, method string, conn io.ReadWriteCloser, under *socket) *Stream {
+	s := &Stream{endpoint: e, peer: peer, method: method, conn: conn, in: packetReader{from: conn}, socket: under}
 	s.ctx, s.fail = context.WithCancelCause(context.WithValue(ctx, streamKey{}, s))
 	under.takeOver()
 	go func() {
@@ -148,7 +154,14 @@ func (s *Stream) heartbeat() {
 		} else if silence == maxSilence-1 { // the silence began up to one tick before the count did
 			s.check(errors.New("the peer is silent"))
 		}
-		s.write(heartbeatPacket, func(b []byte) ([]byte, error) { return b, nil })
+		s.mu.Lock()
+		s.shareAmendments()
+		if !s.wrote {
+			s.queue(heartbeatPacket, func(b []byte) ([]byte, error) { return b, nil })
+		}
+		s.push()
+		s.wrote = false
+		s.mu.Unlock()
 	}
 }
 
@@ -197,7 +210,52 @@ func (s *Stream) post(messages ...proto.Message) {
 	for _, m := range messages {
 		s.queue(messagePacket, func(b []byte) ([]byte, error) { return proto.MarshalOptions{}.MarshalAppend(b, m) })
 	}
-	s.check(s.socket.push())
+	s.push()
+}
+
+// PostEncoded is like Post, for one message that the caller has encoded, in parts that follow each other. It keeps none.
+func (s *Stream) PostEncoded(parts ...[]byte) {
+	s.Queue(parts...)
+	s.Push()
+}
+
+// Queue is like PostEncoded, but the message may wait for the next Push.
+func (s *Stream) Queue(parts ...[]byte) {
+	if s.endpoint.Hooks.Post != nil {
+		s.Post(s.decode(slices.Concat(parts...)))
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shareAmendments()
+	s.queue(messagePacket, func(b []byte) ([]byte, error) {
+		for _, part := range parts {
+			b = append(b, part...)
+		}
+		return b, nil
+	})
+}
+
+// Push sends what is queued, with one system call.
+func (s *Stream) Push() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.push()
+}
+
+// decode returns an encoded message as a test's hook expects it. It panics unless this end of the method may send that.
+func (s *Stream) decode(encoded []byte) proto.Message {
+	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(s.method[1:], "/", ".")))
+	sent := found.(protoreflect.MethodDescriptor).Input()
+	if s.serving {
+		sent = found.(protoreflect.MethodDescriptor).Output()
+	}
+	kind, _ := protoregistry.GlobalTypes.FindMessageByName(sent.FullName())
+	m := kind.New().Interface()
+	if err := proto.Unmarshal(encoded, m); err != nil {
+		panic(err)
+	}
+	return m
 }
 
 // SendMsg is like Post, but has backpressure: if more than streamWindow bytes are queued for the peer, it first
@@ -219,24 +277,41 @@ func (s *Stream) write(kind byte, appendBody func([]byte) ([]byte, error)) {
 	defer s.mu.Unlock()
 	s.shareAmendments()
 	s.queue(kind, appendBody)
-	s.check(s.socket.push())
+	s.push()
 }
 
-// queue encrypts a packet, and leaves it for the socket's next push. The caller holds s.mu.
+// queue leaves a packet for the next push. The caller holds s.mu.
 func (s *Stream) queue(kind byte, appendBody func([]byte) ([]byte, error)) {
-	packet, err := appendBody(append(s.out, kind, 0, 0, 0, 0))
-	if err == nil {
-		binary.BigEndian.PutUint32(packet[1:], uint32(len(packet)-packetHeader))
-		_, err = s.conn.Write(packet)
+	start := len(s.out)
+	out, err := appendBody(append(s.out, kind, 0, 0, 0, 0))
+	if s.check(err) == nil {
+		binary.BigEndian.PutUint32(out[start+1:], uint32(len(out)-start-packetHeader))
+		s.out = out
 	}
-	s.check(err)
-	s.out = nonblock.Emptied(packet)
+}
+
+// push encrypts and sends the queued packets. The caller holds s.mu.
+func (s *Stream) push() {
+	if len(s.out) > 0 {
+		_, err := s.conn.Write(s.out)
+		s.out, s.wrote = nonblock.Emptied(s.out), true
+		s.check(cmp.Or(err, s.socket.push()))
+	}
 }
 
 // RecvMsg waits for the next message. After an error, which may be the handler's status, the stream has ended.
 func (s *Stream) RecvMsg(m any) error {
+	body, err := s.Recv()
+	if err != nil {
+		return err
+	}
+	return s.check(unmarshal(body, m))
+}
+
+// Recv is like RecvMsg, but returns the message's encoding, which lasts until the next call. Nothing about it is checked.
+func (s *Stream) Recv() ([]byte, error) {
 	if s.refused != nil {
-		return s.refused
+		return nil, s.refused
 	}
 	s.waiting.Add(1)
 	defer s.waiting.Add(-1)
@@ -244,16 +319,16 @@ func (s *Stream) RecvMsg(m any) error {
 		kind, body, err := s.in.next()
 		switch {
 		case err == os.ErrDeadlineExceeded:
-			return ErrNotYet
+			return nil, ErrNotYet
 		case err != nil:
-			return s.check(err)
+			return nil, s.check(err)
 		case kind == messagePacket:
-			return s.check(bounded.Unmarshal(mem.BufferSlice{mem.SliceBuffer(body)}, m))
+			return body, nil
 		case kind != amendmentsPacket:
-			return s.check(errMalformed)
+			return nil, s.check(errMalformed)
 		}
 		if err := s.adopt(body); err != nil {
-			return s.check(err)
+			return nil, s.check(err)
 		}
 	}
 }
