@@ -34,6 +34,7 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// Sync makes the content and the length durable.
 	Sync() error
 }
 
@@ -55,8 +56,12 @@ func (System) OpenFile(path string) (File, error) {
 	if err := config.SyncName(path); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return systemFile{file}, nil
 }
+
+type systemFile struct{ *os.File }
+
+func (f systemFile) Sync() error { return syncData(f.File) }
 
 // ReadFile implements [Machine].
 func (System) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }
