@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -108,7 +109,7 @@ func (c fsckCmd) checkOtherFiles(a *wire.Accord) (rows []fsckRow) {
 		return err
 	})
 	check("records", lanewriter.UnsealedFile, func(_ string, data []byte) error {
-		n := int64(len(data))
+		n := int64(len(bytes.TrimRight(data, "\x00"))) // Zeros are written ahead.
 		for _, length := range lanewriter.Entries(data) {
 			n -= length
 		}

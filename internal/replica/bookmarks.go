@@ -24,16 +24,19 @@ import (
 type bookmark struct {
 	count    uint64
 	signed   []byte        // nil until this process has made one
+	exposed  []wire.LaneID // see [recovery.LaneEnd]
 	replaced chan struct{} // closed once there is another
 }
 
-// makeBookmark is the task that makes one every second, and at once after a pledge. Its commit point is the sync of the
+// makeBookmark is the task that makes one every second, and at once after a pledge, or when a tap's disk fails. Its commit point is the sync of the
 // facts: a bookmark that a crash loses was never shown.
 func (g *guard) makeBookmark(ctx context.Context, state rules.State) error {
 	last := g.bookmark.Load()
 	for due := sleep.NextBeat(quorum.PollHold); due != nil && last.signed != nil && !state.WantsBookmark(last.count); state = g.local() {
 		select {
 		case <-state.View.Changed():
+		case <-g.newlyExposed:
+			due = nil
 		case <-due:
 			due = nil
 		case <-ctx.Done():
@@ -45,17 +48,32 @@ func (g *guard) makeBookmark(ctx context.Context, state rules.State) error {
 		return nil
 	}
 	var next *recovery.Bookmark
+	var exposed []wire.LaneID
+	for id := range g.exposed.Range {
+		g.exposed.Delete(id)
+		exposed = append(exposed, id.(wire.LaneID))
+	}
 	sizes := g.lanes.Released() // A tap that loses power may lack the others, and no client misses them.
 	g.change(func(state rules.State) (change kv.Txn) {
 		next, change = state.NextBookmark(func(id wire.LaneID) uint64 { return sizes[id] })
 		return change
 	})
+	for i, end := range next.Lanes {
+		next.Lanes[i].Exposed = slices.Contains(exposed, end.Lane)
+	}
 	if err := cmp.Or(g.lanes.Sync(), g.store.Sync()); err != nil {
 		return err
 	}
-	g.bookmark.Store(&bookmark{next.Count, next.Sign(g.self.Accord(), g.self.Secrets.Signing), make(chan struct{})})
+	g.bookmark.Store(&bookmark{next.Count, next.Sign(g.self.Accord(), g.self.Secrets.Signing), exposed, make(chan struct{})})
 	close(last.replaced)
 	return nil
+}
+
+// noteExposed is a hook of the lane store: see [lanes.Hooks].
+func (g *guard) noteExposed(id wire.LaneID) {
+	if _, known := g.exposed.LoadOrStore(id, nil); !known && !slices.Contains(g.bookmark.Load().exposed, id) {
+		sleep.Wake(g.newlyExposed)
+	}
 }
 
 func (b *base) openBookmark(signed []byte) *recovery.Bookmark {
@@ -104,7 +122,7 @@ func (g *guard) settleOwed() error {
 	if err != nil {
 		return err
 	}
-	lost, settled := state.SettleOwed(g.self.Name, size)
+	lost, settled := state.SettleOwed(g.self.Name, size, func(id wire.LaneID) bool { _, all := g.broughtBack.Load(id); return all })
 	if err := g.saveOwn(lost...); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -34,10 +35,14 @@ type guard struct {
 	*base
 	heard    atomic.Pointer[hearing] // replaced at a cold start
 	bookmark atomic.Pointer[bookmark]
+
+	exposed      sync.Map      // the lanes whose taps have said, since the last bookmark, that their disks are failing
+	newlyExposed chan struct{} // rung if that bookmark does not say so
+	broughtBack  sync.Map      // the lanes of which a tap that kept running has sent again all that it had committed
 }
 
 func newGuard(b *base) *guard {
-	g := &guard{base: b}
+	g := &guard{base: b, newlyExposed: make(chan struct{}, 1)}
 	g.heard.Store(newHearing())
 	g.bookmark.Store(&bookmark{replaced: make(chan struct{})})
 	return g

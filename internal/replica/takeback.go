@@ -41,7 +41,13 @@ func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords
 			state = r.local()
 		}
 		size := state.SizeToTakeBack(claim, k.Committed, k.Size)
+		noteIfWhole := func() {
+			if k.Live && state.AwaitsRecords(tap) && r.laneSize(id) >= k.Size {
+				r.guard.broughtBack.Store(id, nil)
+			}
+		}
 		if r.laneSize(id) >= size {
+			noteIfWhole()
 			continue
 		}
 		if wire.Unmarshal(k.Head, head) == nil && head.Lane == id {
@@ -51,6 +57,7 @@ func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords
 			} else if err != nil || !sound {
 				continue
 			}
+			noteIfWhole()
 		}
 		if held := r.laneSize(id); k.From <= held && held < size {
 			return &pb.WantedRecords{Lane: id.Number, From: held, Size: size}, r.lanes.Err()

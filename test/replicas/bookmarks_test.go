@@ -114,6 +114,57 @@ func TestRecordsThatATapNeverReleasedAreNotReportedAsLost(t *testing.T) {
 	})
 }
 
+// A tap does not wait for a disk that is failing. An operator who has made it fail must not get rid of answers in that way.
+// The tap's disk has all that the last ordinary bookmark names, and the replicas' power is cut before the next.
+func TestAnswersThatATapGaveWithoutItsDiskAreNeverLostInSilence(t *testing.T) {
+	longUnderRace(t)
+	for name, test := range map[string]struct {
+		hung                   bool // and not just slow
+		tapStops, replicasLose bool
+	}{
+		"a slow disk loses power":      {tapStops: true, replicasLose: true},
+		"a hung disk loses power":      {hung: true, tapStops: true, replicasLose: true},
+		"the tap keeps running":        {hung: true, replicasLose: true},
+		"the replicas only lose power": {hung: true, tapStops: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=15s", "--policy=probe=1000h")
+				time.Sleep(2 * time.Second)
+				restore := c.backUpAll("replica")
+				time.Sleep(time.Until(time.Now().Add(2*time.Second).Truncate(time.Second)) + 50*time.Millisecond)
+				c.SlowDisk(200*time.Millisecond, "tap-0")
+				if test.hung {
+					c.HangDisk("tap-0")
+				}
+				answers := c.Chat(1)
+				time.Sleep(400 * time.Millisecond)
+				answers = append(answers, c.Chat(1)...)
+				if last := answers[1]; last.Ended.Sub(last.Sent) > 100*time.Millisecond {
+					t.Errorf("an answer took %v", last.Ended.Sub(last.Sent))
+				}
+				stopped := []string{"replica"}
+				if test.tapStops {
+					stopped = append(stopped, "tap-0")
+				}
+				c.Crash(stopped...)
+				if test.replicasLose {
+					restore()
+				}
+				c.Restart(stopped...)
+				c.MendDisk("tap-0")
+				c.WaitClosed(1)
+				if test.tapStops && test.replicasLose {
+					c.waitRecordsLost("tap-0")
+					return
+				}
+				c.WantSealed(answers...)
+				c.wantNoRecordsLost("every record is there")
+			})
+		})
+	}
+}
+
 // The replicas are restored in the very moment of the confirmation, and one node alone has a current disk.
 func TestNoRestoreLosesAConfirmedOrderOrNote(t *testing.T) {
 	longUnderRace(t)

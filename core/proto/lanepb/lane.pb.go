@@ -195,6 +195,7 @@ type Batch struct {
 	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Records       []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	Released      uint64                 `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"` // how many of the lane's records are safe, so that the tap may have released their text
+	Exposed       bool                   `protobuf:"varint,5,opt,name=exposed,proto3" json:"exposed,omitempty"`   // the tap's disk is failing, so it releases text as soon as a majority has the records
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +256,13 @@ func (x *Batch) GetReleased() uint64 {
 		return x.Released
 	}
 	return 0
+}
+
+func (x *Batch) GetExposed() bool {
+	if x != nil {
+		return x.Exposed
+	}
+	return false
 }
 
 type Ack struct {
@@ -1849,12 +1857,13 @@ var File_core_proto_lanepb_lane_proto protoreflect.FileDescriptor
 
 const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/lanepb/lane.proto\x12\ftapseal.lane\"e\n" +
+	"\x1ccore/proto/lanepb/lane.proto\x12\ftapseal.lane\"\x7f\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x1a\n" +
-	"\breleased\x18\x04 \x01(\x04R\breleased\"\xb4\x01\n" +
+	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x18\n" +
+	"\aexposed\x18\x05 \x01(\bR\aexposed\"\xb4\x01\n" +
 	"\x03Ack\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.tapseal.lane.Ack.StatusR\x06status\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\"\n" +

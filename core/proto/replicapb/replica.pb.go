@@ -819,6 +819,7 @@ type KeptLane struct {
 	// These are set if the replica's last answer wanted this lane. The records end at the head.
 	Head          []byte `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	Records       []byte `protobuf:"bytes,6,opt,name=records,proto3" json:"records,omitempty"`
+	Live          bool   `protobuf:"varint,7,opt,name=live,proto3" json:"live,omitempty"` // this run of the tap wrote the lane, so it knows of every record, whatever its disk has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +894,13 @@ func (x *KeptLane) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *KeptLane) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
 }
 
 // WantedRecords are those that a replica lacks, and asks their tap for.
@@ -2285,14 +2293,15 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06vaults\x18\x03 \x03(\tR\x06vaults\x12-\n" +
-	"\x04kept\x18\x04 \x03(\v2\x19.tapseal.replica.KeptLaneR\x04kept\"\x94\x01\n" +
+	"\x04kept\x18\x04 \x03(\v2\x19.tapseal.replica.KeptLaneR\x04kept\"\xa8\x01\n" +
 	"\bKeptLane\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1c\n" +
 	"\tcommitted\x18\x04 \x01(\x04R\tcommitted\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\fR\x04head\x12\x18\n" +
-	"\arecords\x18\x06 \x01(\fR\arecords\"K\n" +
+	"\arecords\x18\x06 \x01(\fR\arecords\x12\x12\n" +
+	"\x04live\x18\a \x01(\bR\x04live\"K\n" +
 	"\rWantedRecords\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +

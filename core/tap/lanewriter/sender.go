@@ -52,6 +52,7 @@ type Sender struct {
 	records   []byte              // encoded, wire.RecordSize bytes each
 	committed uint64              // how many records a majority has synced
 	released  uint64              // how many of those need not wait for the tap's own disk either; the Writer sets it
+	exposed   bool                // text is being released without that disk; the Writer sets it
 	batches   []batch             // the last committed batch (at first an empty one), then every later batch
 	gathering time.Duration       // when the first record that is in no batch yet was added
 	fenced    bool
@@ -87,6 +88,7 @@ type follower struct {
 
 	answeredAt time.Duration // when it last answered, whatever it said
 	fenced     bool          // it has said that the lane is fenced
+	warned     bool          // the last batch told it that the lane is exposed
 }
 
 // NewSender returns the sender of an empty lane. It signs heads by calling sign.
@@ -146,7 +148,7 @@ func (s *Sender) due(i int, now time.Duration) bool {
 	case f.probing:
 		return f.inFlight == 0
 	}
-	return f.next < s.signed() || s.maySign(now) || s.owesKeepAlive(f, now)
+	return f.next < s.signed() || s.maySign(now) || s.owesKeepAlive(f, now) || s.exposed && !f.warned
 }
 
 // maySign reports whether to start a new batch. A record does not wait for the batches before its own, since a replica
@@ -181,9 +183,10 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	if f.inFlight == 1 {
 		f.waitingSince = now
 	}
+	f.warned = s.exposed
 	last := len(s.batches) - 1
 	if f.probing {
-		return &pb.Batch{Head: s.batches[last].head, From: s.signed(), Released: s.released}
+		return &pb.Batch{Head: s.batches[last].head, From: s.signed(), Released: s.released, Exposed: s.exposed}
 	}
 	// Stop at an earlier head if the latest one would make the message too large.
 	for last > 0 && s.batches[last-1].size > f.next && s.batches[last].size > f.next+s.limits.Batch {
@@ -192,7 +195,7 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	from, b := f.next, s.batches[last]
 	f.next = b.size
 	records := s.records[(from-s.base)*wire.RecordSize : (b.size-s.base)*wire.RecordSize]
-	return &pb.Batch{Head: b.head, From: from, Records: records, Released: s.released}
+	return &pb.Batch{Head: b.head, From: from, Records: records, Released: s.released, Exposed: s.exposed}
 }
 
 // Ack processes replica i's answer to the oldest batch in flight to it. core/proto/lanepb/lane.proto defines
@@ -277,12 +280,6 @@ func (s *Sender) commit() {
 			f.probing = true
 		}
 	}
-}
-
-// atRest reports whether every replica has acknowledged every record, so that nothing depends on the time.
-func (s *Sender) atRest() bool {
-	behind := func(f *follower) bool { return !f.idle() || f.held < s.tree.Size }
-	return !s.fenced && s.committed == s.tree.Size && s.count(behind) == 0
 }
 
 // Stalled reports whether the stream to replica i should be given up.

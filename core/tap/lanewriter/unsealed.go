@@ -2,11 +2,13 @@ package lanewriter
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/overwrite"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -18,55 +20,61 @@ const (
 	resendBytes  = 2 << 20   // about the most records in one message
 	maxUnwritten = 64 << 20  // while the disk fails, the oldest runs in memory are given up beyond this
 
-	diskPatience = 500 * time.Millisecond // once a record has waited so long for the disk, none does until it has caught up
+	// diskPatience is how long the disk may take to write and sync. After that it counts as failing, until it is quick again.
+	diskPatience = 120 * time.Millisecond
 )
 
 // Unsealed keeps a tap's signed records until a published seal has them, so that the tap can give them back to replicas
 // whose disks have gone back in time. It is safe for concurrent use.
 //
-// The tap syncs a batch while the replicas do, and its text waits for both. A tap whose disk fails or hangs works on.
+// The tap syncs a batch while the replicas do, and its text waits for both. A tap whose disk is failing works on
+// without it, and says so in each batch. A loss of those records then gives a finding: see internal/replica/rules/bookmarks.go.
 type Unsealed struct {
 	self    *node.Self
 	changed chan struct{}
 
-	using sleep.Mutex // held while the file is read or replaced
-	file  node.File   // nil until it has been written
+	writing sleep.Mutex    // held while the file is written; taken before using
+	using   sleep.Mutex    // held while the file is read or replaced
+	file    node.File      // nil until it has been written
+	end     overwrite.Tail // of file; guarded by writing, as is buffer
+	buffer  []byte
 
 	mu        sync.Mutex
 	runs      []*run   // in order
 	next      runStart // what a new run would begin with
+	firstLive uint64   // the first lane that this process has begun, or 0
 	unwritten int      // the bytes of all the runs' tails
 	stale     bool     // the file must be replaced, and not appended to
+	unsaved   bool     // something has changed since the last save began
 
-	synced   runStart     // next, as it was when the last sync's data was taken
-	unsynced time.Time    // since when anything has been waiting for a sync, or zero
-	progress sleep.Signal // given after each sync
+	synced   runStart  // next, as it was when the last sync's data was taken
+	began    time.Time // when the save that is under way did, or zero
+	failing  bool
+	onSynced func() // or nil
 }
 
-// patience returns how much longer a lane's records up to a size should wait for the disk, and what may end that sooner.
-func (u *Unsealed) patience(lane wire.LaneID, size uint64) (time.Duration, <-chan struct{}) {
+// report has f called after each attempt to save, in place of any earlier function.
+func (u *Unsealed) report(f func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.onSynced = f
+}
+
+// progress returns how many of a lane's records are synced, and whether the disk is failing. u may be nil.
+func (u *Unsealed) progress(lane wire.LaneID) (synced uint64, failing bool) {
 	if u == nil {
-		return 0, nil
+		return math.MaxUint64, false
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.unsynced.IsZero() || u.synced.claim.Lane == lane && u.synced.from >= size {
-		return 0, nil
+	if !u.failing && !u.began.IsZero() && time.Since(u.began) > diskPatience {
+		u.failing = true
+		sleep.Wake(u.changed)
 	}
-	return diskPatience - time.Since(u.unsynced), u.progress.Next()
-}
-
-// spares returns how many of a lane's committed records need not wait for the disk.
-func (u *Unsealed) spares(lane wire.LaneID, committed uint64) uint64 {
-	if left, _ := u.patience(lane, committed); left <= 0 {
-		return committed
+	if u.synced.claim.Lane == lane {
+		synced = u.synced.from
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.synced.claim.Lane != lane {
-		return 0
-	}
-	return min(u.synced.from, committed)
+	return synced, u.failing
 }
 
 // A run is some consecutive batches of one lane. In the file it is a runStart, and then the batches.
@@ -89,6 +97,7 @@ func (u *Unsealed) Begin(claim wire.LaneClaim, previous uint64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.drop(func(r *run) bool { return r.claim.Lane.Number >= claim.Lane.Number }) // Those would look like a fork.
+	u.firstLive = min(cmp.Or(u.firstLive, claim.Lane.Number), claim.Lane.Number)
 	u.next = runStart{claim: claim, previous: previous}
 	u.startRun()
 }
@@ -104,8 +113,16 @@ func (u *Unsealed) extend(e *entry) {
 	u.unwritten -= len(r.tail)
 	r.tail, r.size = appendEntry(r.tail, e), r.size+e.count()
 	u.unwritten += len(r.tail)
-	u.next.from, u.unsynced = r.size, cmp.Or(u.unsynced, time.Now())
-	sleep.Wake(u.changed)
+	u.next.from = r.size
+	u.wake()
+}
+
+// wake has what has changed saved. A save that is under way will see to that, unless it may never end.
+func (u *Unsealed) wake() {
+	u.unsaved = true
+	if u.began.IsZero() || u.failing {
+		sleep.Wake(u.changed)
+	}
 }
 
 // add keeps a copy of a lane's next batch.
@@ -134,7 +151,7 @@ func (u *Unsealed) drop(unwanted func(*run) bool) {
 			return false
 		}
 		u.unwritten, u.stale, r.tail = u.unwritten-len(r.tail), true, nil
-		sleep.Wake(u.changed)
+		u.wake()
 		return true
 	})
 }
@@ -167,7 +184,7 @@ func (u *Unsealed) Kept(latest quorum.LaneSize, wanted *pb.WantedRecords) (lanes
 			if i > 0 && u.runs[i-1].claim.Lane.Number+1 == number {
 				lanes[len(lanes)-1].Committed = r.previous
 			}
-			lanes = append(lanes, &pb.KeptLane{Claim: wire.Marshal(&r.claim)})
+			lanes = append(lanes, &pb.KeptLane{Claim: wire.Marshal(&r.claim), Live: u.firstLive > 0 && number >= u.firstLive})
 		}
 		l := lanes[len(lanes)-1]
 		if l.Size != r.from { // Nothing before a hole leads to the lane's end.

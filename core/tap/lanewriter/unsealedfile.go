@@ -9,17 +9,18 @@ import (
 	"iter"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/nonblock"
+	"github.com/tapseal/tapseal/core/overwrite"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
 // UnsealedFile is the file, in a tap's data folder, of its unsealed records. It is a series of entries, each with its
-// length and checksum.
+// length and checksum, and then perhaps zeros. Each run of the tap, and each seal, begins a new file, so it never has old bytes.
 const UnsealedFile = "unsealed"
 
 // An entry is the start of a run, or else a batch.
@@ -108,72 +109,93 @@ func (u *Unsealed) content(r runCopy) ([]byte, error) {
 }
 
 // Run keeps the file up to date until ctx ends.
+//
+// One goroutine at a time writes and syncs. The other only writes, and only while the disk is failing, since what is
+// written outlives a crash of the process without a sync.
 func (u *Unsealed) Run(ctx context.Context) {
-	var syncing sync.WaitGroup
-	var latest atomic.Pointer[written]
-	unsynced := make(chan struct{}, 1)
-	syncing.Go(func() { // A slow sync must not hold up the writes, which outlive a crash of the process without it.
-		var spoiled node.File // Once a sync has failed, a later one proves nothing.
-		for range unsynced {
-			if w := latest.Load(); w.file != spoiled && !u.sync(w) {
-				spoiled = w.file
+	var workers sync.WaitGroup
+	for range 2 {
+		workers.Go(func() {
+			for running := true; running; {
+				select {
+				case <-u.changed:
+				case <-ctx.Done():
+					running = false
+				}
+				if u.beginSave() {
+					u.save(ctx)
+				} else if _, _, err := u.write(); err != nil {
+					sleep.For(ctx, sleep.AfterFailure)
+				}
 			}
-		}
-	})
-	for failing, running := false, true; running; {
-		select {
-		case <-u.changed:
-		case <-ctx.Done():
-			running = false
-		}
-		w, err := u.write()
-		if err != nil && !failing {
-			u.self.Log.Warn("cannot save the unsealed records, so only memory has them", "err", err)
-		}
-		failing = err != nil
-		if failing {
-			sleep.For(ctx, time.Second)
-			sleep.Wake(u.changed)
-		} else {
-			latest.Store(w)
-			sleep.Wake(unsynced)
-		}
+		})
 	}
-	close(unsynced)
-	syncing.Wait()
+	workers.Wait()
 	if u.file != nil {
 		u.file.Close()
 	}
 }
 
-// written says how far a file had all that was kept at some moment.
-type written struct {
-	file node.File
-	upTo runStart
-}
-
-func (u *Unsealed) sync(w *written) bool {
-	began, err := time.Now(), w.file.Sync()
-	if err != nil {
-		u.using.Lock()
-		defer u.using.Unlock()
-	}
+// beginSave reports false if another goroutine is saving.
+func (u *Unsealed) beginSave() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if err != nil {
-		u.stale = u.stale || u.file == w.file // Otherwise it has just been replaced, and closed.
+	if !u.began.IsZero() {
 		return false
 	}
-	if w.upTo == u.next {
-		began = time.Time{}
-	}
-	u.synced, u.unsynced = w.upTo, began
-	u.progress.Broadcast()
+	u.began, u.unsaved = time.Now(), false
 	return true
 }
 
-// write moves the runs' tails to the file.
-func (u *Unsealed) write() (*written, error) {
+// save writes and syncs until nothing is unsaved.
+func (u *Unsealed) save(ctx context.Context) {
+	for again, warned := true, false; again; {
+		file, upTo, err := u.write()
+		if err == nil {
+			err = u.sync(file)
+		}
+		u.mu.Lock()
+		if err == nil {
+			u.synced = upTo
+		}
+		u.failing = err != nil || time.Since(u.began) > diskPatience
+		again = u.unsaved || err != nil && ctx.Err() == nil
+		u.began, u.unsaved = time.Time{}, false
+		if again {
+			u.began = time.Now()
+		}
+		report := u.onSynced
+		u.mu.Unlock()
+		if report != nil {
+			report()
+		}
+		if err != nil && !warned {
+			u.self.Log.Warn("cannot save the unsealed records, so only memory has them", "err", err)
+		}
+		warned = err != nil
+		if err != nil {
+			sleep.For(ctx, sleep.AfterFailure)
+		}
+	}
+}
+
+// sync has a file replaced if it cannot be synced, since a later sync would prove nothing.
+func (u *Unsealed) sync(file node.File) error {
+	err := file.Sync()
+	if err != nil {
+		u.writing.Lock()
+		defer u.writing.Unlock()
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.stale = u.stale || u.file == file // Otherwise it has just been replaced, and closed.
+	}
+	return err
+}
+
+// write moves the runs' tails to the file. It returns that, and how far it has all that is kept.
+func (u *Unsealed) write() (_ node.File, upTo runStart, _ error) {
+	u.writing.Lock()
+	defer u.writing.Unlock()
 	u.mu.Lock()
 	stale, first := u.stale, len(u.runs)
 	for first > 0 && (stale || len(u.runs[first-1].tail) > 0) {
@@ -183,7 +205,7 @@ func (u *Unsealed) write() (*written, error) {
 	if first > 0 {
 		end = u.runs[first-1].offset + u.runs[first-1].written
 	}
-	runs, w := copiesOf(u.runs[first:]), &written{upTo: u.next}
+	runs, upTo := copiesOf(u.runs[first:]), u.next
 	u.stale = false
 	u.mu.Unlock()
 
@@ -192,11 +214,15 @@ func (u *Unsealed) write() (*written, error) {
 		u.using.Lock()
 		defer u.using.Unlock()
 		runs, err = u.replace(runs)
+	} else if len(runs) > 0 {
+		for _, r := range runs {
+			u.buffer = append(u.buffer, r.tail...)
+		}
+		u.end.End = end + runs[0].written
+		err = u.end.Append(u.buffer)
+		u.buffer = nonblock.Emptied(u.buffer)
 	}
 	for i, r := range runs {
-		if !stale && err == nil {
-			_, err = u.file.WriteAt(r.tail, end+r.written)
-		}
 		runs[i].offset, end = end, end+r.written+int64(len(r.tail))
 	}
 
@@ -204,7 +230,7 @@ func (u *Unsealed) write() (*written, error) {
 	defer u.mu.Unlock()
 	if err != nil {
 		u.stale = u.stale || stale
-		return nil, err
+		return nil, upTo, err
 	}
 	for _, r := range runs {
 		if n := len(r.tail); n <= len(r.live.tail) { // or it has been dropped
@@ -212,8 +238,7 @@ func (u *Unsealed) write() (*written, error) {
 			r.live.tail, u.unwritten = append([]byte(nil), r.live.tail[n:]...), u.unwritten-n
 		}
 	}
-	w.file = u.file
-	return w, nil
+	return u.file, upTo, nil
 }
 
 // replace writes a new file with those of some runs that can be read, and returns them. The caller holds u.using.
@@ -237,8 +262,8 @@ func (u *Unsealed) replace(runs []runCopy) (kept []runCopy, _ error) {
 		return nil, err
 	}
 	if u.file != nil {
-		u.file.Close()
+		go u.file.Close() // which frees its blocks, and that takes long if there are many
 	}
-	u.file = file
+	u.file, u.end = file, overwrite.Tail{File: file, Length: int64(len(all))}
 	return kept, nil
 }

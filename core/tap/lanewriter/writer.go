@@ -10,6 +10,7 @@
 package lanewriter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -33,7 +34,8 @@ var (
 	ErrFenced = errors.New("the lane is fenced")
 )
 
-// tick is how often timeouts are checked, while anything is under way. No batch waits for it.
+// tick is how often timeouts are checked while answers are under way, or anything is late. No batch waits for it.
+// Otherwise they are checked at each [sleep.Tick], when the process wakes anyway.
 const tick = 50 * time.Millisecond
 
 // A Writer appends to one lane, which must never have had another writer. It is safe for concurrent use.
@@ -41,18 +43,22 @@ type Writer struct {
 	start  time.Time
 	accord func() *wire.Accord
 	err    atomic.Pointer[error] // changed only under mu
+	safe   atomic.Uint64         // likewise
+
+	hurry chan struct{} // wakes watch when hurried is set
 
 	mu      sync.Mutex
-	ticks   *time.Ticker
-	resting bool // ticks is stopped
+	hurried bool // timeouts are checked at every tick
+	busy    bool // more than heartbeats has been appended since the last check
 	sender  *Sender
 	checked uint64        // the size of the last head that checkHeads has seen
 	stepped time.Duration // when step last ran, which it does at every tick
 	grew    time.Duration // when the committed size last did
 	ended   error         // the context's error, once it has ended
-	changed sleep.Signal  // given when the committed size or err changes
+	changed sleep.Signal  // given when safe or err changes
 	streams []stream      // one for each replica, in the accord's order
 	keep    *Unsealed     // or nil
+	notify  func()        // or nil
 }
 
 // A stream is the connection to one replica. It is zero while disconnected.
@@ -67,7 +73,7 @@ func New(ctx context.Context, self *node.Self, id wire.LaneID) *Writer {
 	limits := DefaultLimits
 	limits.Silence = self.Policy().Silence.Duration
 	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, limits), streams: make([]stream, len(replicas))}
-	w.accord, w.ticks = self.Accord, time.NewTicker(tick)
+	w.accord, w.hurry = self.Accord, make(chan struct{}, 1)
 	w.err.Store(new(error))
 	ctx, cancel := context.WithCancel(ctx)
 	for i, name := range replicas {
@@ -85,6 +91,16 @@ func (w *Writer) Keep(u *Unsealed) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.keep = u
+	u.report(func() { w.step(func(time.Duration) {}) })
+}
+
+// Notify has f called whenever Safe has grown or Err has changed. It must be called before the first Append.
+// f runs on the goroutine that caused the change, with no lock of the writer's held, and never within Append or Flush.
+// Calls may overlap, and must not block.
+func (w *Writer) Notify(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.notify = f
 }
 
 // Append adds records to the lane, and returns the index of the first. The counters are the lane's as
@@ -100,53 +116,49 @@ func (w *Writer) Append(records []wire.Record, counters wire.Counters) (first ui
 	defer w.mu.Unlock()
 	first = w.sender.Size()
 	if len(records) > 0 {
-		w.wake()
+		if records[0].Kind != wire.HeartbeatRecord {
+			w.busy = true
+			w.wake()
+		}
 		w.sender.Add(records, counters, time.Since(w.start))
 	}
 	return first
 }
 
 // Flush sends what has been appended, and never waits for the network. Without it, records leave with the next
-// call of Wait, or within a tick.
+// call of Wait, or the next check of timeouts.
 func (w *Writer) Flush() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.send(time.Since(w.start))
 }
 
-// Wait returns nil once a majority of replicas, and any [Unsealed], has synced the lane up to a size. If Err is or
-// becomes non-nil before that, Wait returns that error. After ErrNoMajority the records may still commit.
+// Safe returns how many records' text may be released: a majority of replicas has synced them, and so has any
+// [Unsealed], unless its disk is failing.
+func (w *Writer) Safe() uint64 { return w.safe.Load() }
+
+// IsSafe reports whether Safe has reached a size.
+func (w *Writer) IsSafe(size uint64) bool { return w.Safe() >= size }
+
+// Wait returns nil once Safe has reached a size. If Err is or becomes non-nil before a majority has the records, Wait
+// returns that error. After ErrNoMajority the records may still commit.
 func (w *Writer) Wait(ctx context.Context, size uint64) error {
 	w.Flush()
 	for {
 		w.mu.Lock()
-		committed, err, changed, keep := w.sender.committed, w.Err(), w.changed.Next(), w.keep
+		committed, safe, err, changed := w.sender.committed, w.Safe(), w.Err(), w.changed.Next()
 		w.mu.Unlock()
-		var impatient <-chan time.Time
-		if committed >= size {
-			left, synced := keep.patience(w.sender.lane, size)
-			if left <= 0 {
-				return nil
-			}
-			changed, impatient = synced, time.After(left)
-		} else if err != nil {
+		if safe >= size {
+			return nil
+		} else if committed < size && err != nil {
 			return err
 		}
 		select {
 		case <-changed:
-		case <-impatient:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-}
-
-// IsSafe reports whether Wait would return nil at once.
-func (w *Writer) IsSafe(size uint64) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	left, _ := w.keep.patience(w.sender.lane, size)
-	return w.sender.committed >= size && left <= 0
 }
 
 // Err returns nil if the tap may admit requests. It is ErrNoMajority while some record has waited for a
@@ -209,7 +221,6 @@ func (w *Writer) InStep() (n int) {
 // send posts every batch that is due. Posting never blocks, but a stream's queue stays short, because the
 // sender allows only a few unanswered batches to each replica. The caller holds mu.
 func (w *Writer) send(now time.Duration) {
-	w.sender.released = max(w.sender.released, w.keep.spares(w.sender.lane, w.sender.committed))
 	for i, s := range w.streams {
 		for s.conn != nil && w.sender.due(i, now) {
 			s.conn.Post(w.sender.Next(i, now))
@@ -236,53 +247,79 @@ func (w *Writer) checkHeads() {
 
 // wake starts the ticks, if they have stopped. The caller holds mu.
 func (w *Writer) wake() {
-	if w.resting {
-		w.resting, w.stepped = false, time.Since(w.start)
-		w.ticks.Reset(tick)
+	if !w.hurried {
+		w.hurried, w.stepped = true, time.Since(w.start)
+		sleep.Wake(w.hurry)
 	}
 }
 
-// step calls change under the lock, and sends whatever is then due. If the committed size or Err has
-// changed, it wakes the callers of Wait.
+// step calls change under the lock, and sends whatever is then due. If Safe or Err has changed, it tells those who wait.
 func (w *Writer) step(change func(now time.Duration)) {
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	now, committed := time.Since(w.start), w.sender.committed
-	if lost := now - w.stepped - tick; lost > tick && !w.resting {
-		w.sender.HeldUp(lost, now)
+	s, now, period := w.sender, time.Since(w.start), w.period()
+	if lost := now - w.stepped - period; lost > tick {
+		s.HeldUp(lost, now)
 	}
 	w.stepped = now
+	committed := s.committed
 	change(now)
-	w.send(now)
-	if w.sender.atRest() {
-		w.resting = true
-		w.ticks.Stop()
-	} else {
-		w.wake()
-	}
-	if w.sender.committed > committed {
+	if s.committed > committed {
 		w.grew = now
 	}
-	err := w.ended
-	if err == nil {
-		err = w.sender.Err(now)
+	copied, failing := w.keep.progress(s.lane)
+	if failing {
+		s.released = s.committed
 	}
+	s.released = max(s.released, min(s.committed, copied))
+	s.exposed = failing || s.released > copied
+	w.send(now) // so that the replicas are told of a failing disk before any text leaves without it
+	if w.isLate(now) {
+		w.wake()
+	}
+	err, notify := cmp.Or(w.ended, s.Err(now)), w.notify
+	news := s.released > w.Safe() || err != w.Err()
 	if err != w.Err() {
 		w.err.Store(new(err))
-	} else if committed == w.sender.committed {
-		return
 	}
-	w.changed.Broadcast()
+	if news {
+		w.safe.Store(s.released)
+		w.changed.Broadcast()
+	}
+	w.mu.Unlock()
+	if news && notify != nil {
+		notify()
+	}
+}
+
+// period returns the longest that step goes uncalled, while the process runs. The caller holds mu.
+func (w *Writer) period() time.Duration {
+	if w.hurried {
+		return tick
+	}
+	return sleep.Tick
+}
+
+// isLate reports whether something may soon time out, or is to be tried again. The caller holds mu.
+func (w *Writer) isLate(now time.Duration) bool {
+	for i, s := range w.streams {
+		if f := &w.sender.replicas[i]; s.conn != nil && (f.probing || f.inFlight > 0 && now-f.waitingSince > tick) {
+			return true
+		}
+	}
+	return w.sender.fenced || w.sender.waited(now) > tick
 }
 
 // watch closes stalled streams and keeps Err up to date, until ctx ends or the lane is fenced.
 func (w *Writer) watch(ctx context.Context) {
-	for w.Err() != ErrFenced {
+	for period := tick; w.Err() != ErrFenced; {
 		select {
 		case <-ctx.Done():
 			w.step(func(time.Duration) { w.ended = ctx.Err() })
 			return
-		case <-w.ticks.C:
+		case <-w.hurry:
+			period = tick
+			continue
+		case <-sleep.NextBeat(period):
 		}
 		w.step(func(now time.Duration) {
 			for i := range w.streams {
@@ -290,6 +327,8 @@ func (w *Writer) watch(ctx context.Context) {
 					w.streams[i].hangUp()
 				}
 			}
+			w.hurried, w.busy = w.busy || w.isLate(now) || w.hurried && w.sender.released < w.sender.committed, false
+			period = w.period()
 		})
 	}
 }

@@ -60,7 +60,14 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 		sleep.Wake(inc.behind)
 		return &pb.Ack{Status: pb.Ack_BEHIND, Size: out.Have}, nil
 	}
-	inc.logStore.RaiseReleased(head.Lane, batch.Released)
+	released := batch.Released
+	if batch.Exposed { // Its next word may never come, and its disk may have none of these.
+		released = head.Size
+	}
+	inc.logStore.RaiseReleased(head.Lane, released)
+	if batch.Exposed && inc.Exposed != nil {
+		inc.Exposed(head.Lane)
+	}
 	inc.counters.batches.Add(1)
 	inc.counters.records.Add(head.Size - batch.From)
 	return &pb.Ack{Status: pb.Ack_HELD, Size: head.Size}, nil

@@ -69,7 +69,7 @@ func (j *joiner) next() (joined *pb.Batch, count int, err error) {
 			joined = batch
 		case batch.From == joined.From+uint64(len(joined.Records)/wire.RecordSize):
 			joined.Head, joined.Records = batch.Head, append(joined.Records, batch.Records...)
-			joined.Released = batch.Released
+			joined.Released, joined.Exposed = batch.Released, joined.Exposed || batch.Exposed
 		default:
 			j.ahead = batch
 			return joined, count, nil

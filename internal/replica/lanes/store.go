@@ -55,6 +55,8 @@ type Hooks struct {
 	// Fork is given verified proof that a lane has two histories. It may be called many times for one lane.
 	// This replica has already fenced the lane.
 	Fork func(*wire.Fork)
+	// Exposed is called for each batch in which a tap says that it releases the lane's text without waiting for its own disk.
+	Exposed func(wire.LaneID)
 	// Report returns this replica's report for an epoch, with no lanes or signature yet, or nil if that epoch
 	// is not the open one. Unlike the other hooks, it may wait a moment. Sign signs the finished report.
 	Report func(ctx context.Context, epoch uint64) *wire.HeadReport

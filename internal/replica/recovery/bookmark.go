@@ -44,12 +44,16 @@ type LaneEnd struct {
 	Lane wire.LaneID
 	Tag  wire.LaneTag // since a tap that was restored too uses the lane's number again
 	Size uint64
+
+	// Exposed says that the tap was releasing text without waiting for its failing disk. That disk then cannot show where the lane ended.
+	Exposed bool
 }
 
 func (e *LaneEnd) code(c *canon.Coder) {
 	e.Lane.Code(c)
 	c.Fixed(e.Tag[:])
 	c.U64(&e.Size)
+	c.Bool(&e.Exposed)
 }
 
 func (b *Bookmark) code(c *canon.Coder) {

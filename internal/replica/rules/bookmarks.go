@@ -20,6 +20,8 @@ import (
 //     that is absent. If the bookmark has a later seal or amendment, it waits for every tap and vault too.
 //  3. Records that the replica lacks. They are owed. Any that the other replicas and the tap do not bring back are lost,
 //     which gives a finding. Later bookmarks repeat what is owed, so that no change of disks meanwhile hides it.
+//     If the tap was not waiting for its own disk, what it brings back may lack its last answers. So the records are
+//     lost in any case, unless it has kept running.
 //
 // For example, every replica and a tap are put back by two seconds. The checkers' bookmarks say that its lane had 510
 // records, and the disks have 500. The tap has no more either, so each replica measures that records are lost.
@@ -96,6 +98,23 @@ func (s State) awaitBookmarks() (notes []kv.Entry) {
 	return notes
 }
 
+// noteFound returns the change that notes the lanes' sizes before any tap has sent records again. While a node's bookmark
+// is awaited from an earlier cold start, that one's sizes stay.
+func (s State) noteFound(sizes map[wire.LaneID]uint64) (change kv.Txn) {
+	if slices.ContainsFunc(s.mayRemind(), s.AwaitsBookmark) {
+		return change
+	}
+	for _, id := range foundSizes.lanes(s) {
+		if !s.IsOpen(id) {
+			change.DeletePrefix = append(change.DeletePrefix, foundSizes.at(id).name)
+		}
+	}
+	for _, id := range s.OpenLanes() {
+		change.Put = append(change.Put, foundSizes.at(id).entry(sizes[id]))
+	}
+	return change
+}
+
 // AwaitsBookmark reports whether a node has yet to hand its bookmark back, since a cold start.
 func (s State) AwaitsBookmark(holder string) bool { return unchecked.named(holder).get(s) > 0 }
 
@@ -131,6 +150,7 @@ func (s State) TakeBookmark(holder string, b *recovery.Bookmark, size func(wire.
 		}
 		for _, end := range b.Lanes {
 			if !s.hasEnded(end.Lane) { // A seal may close a lane below records that were never committed.
+				end.Exposed = end.Exposed && s.IsBehind(holder, b) && foundSizes.at(end.Lane).get(s) < end.Size
 				debts = append(debts, recovery.Debt{LaneEnd: end, Epoch: s.coldEpochOf(end.Lane)})
 			}
 		}
@@ -146,7 +166,7 @@ func (s State) TakeBookmark(holder string, b *recovery.Bookmark, size func(wire.
 func (s State) noteDebts(debts []recovery.Debt, size func(wire.LaneID) uint64) (notes []kv.Entry) {
 	slices.SortFunc(debts, func(x, y recovery.Debt) int { return cmp.Compare(x.Size, y.Size) }) // A lane's last note stays.
 	for _, d := range debts {
-		if d.Size <= owed.at(d.Lane).get(s).Size || !s.lacksRecords(d.LaneEnd, size) {
+		if d.Size <= owed.at(d.Lane).get(s).Size || !d.Exposed && !s.lacksRecords(d.LaneEnd, size) {
 			continue
 		}
 		notes = append(notes, owed.at(d.Lane).entry(debt{Debt: d}))
@@ -198,13 +218,13 @@ func (s State) MayOweRecords() bool {
 }
 
 // SettleOwed returns the named replica's measurements of the records that nobody can bring back any more, and the change
-// after which they are owed no longer.
-func (s State) SettleOwed(replica string, size func(wire.LaneID) uint64) (lost []wire.Fact, change kv.Txn) {
+// after which they are owed no longer. whole reports whether a lane's tap has kept running, and has sent all of it again.
+func (s State) SettleOwed(replica string, size func(wire.LaneID) uint64, whole func(wire.LaneID) bool) (lost []wire.Fact, change kv.Txn) {
 	for end := range owed.values(s) {
 		if end.settledIn > 0 || s.AwaitsRecords(end.Lane.Tap) || s.LacksAReplica() {
 			continue
 		}
-		if s.lacksRecords(end.LaneEnd, size) || s.isDisplaced(end.Lane) {
+		if end.Exposed && !whole(end.Lane) || s.lacksRecords(end.LaneEnd, size) || s.isDisplaced(end.Lane) {
 			lost = append(lost, s.measureLostRecords(end.Lane, end.Epoch, replica)...)
 		}
 		change.Put = append(change.Put, owed.at(end.Lane).entry(debt{end.Debt, s.LastSealed() + 1}))

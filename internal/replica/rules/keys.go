@@ -125,6 +125,9 @@ var (
 	// cold/TAP/LANE holds the size that the lane had at the latest cold start at which it was open, or its tap's last. That is lane 0 if the tap had none.
 	coldSizes = byLane(own+"cold/", expiredKey.codec)
 
+	// found/TAP/LANE holds the size that the lane had at a cold start, before its tap sent any records again.
+	foundSizes = byLane(own+"found/", expiredKey.codec)
+
 	// cold-epoch/TAP/LANE holds the epoch that was open at that cold start, or a later one.
 	coldEpochs = byLane(own+"cold-epoch/", expiredKey.codec)
 

@@ -116,6 +116,8 @@ func (s State) NoteColdStart(sizes map[wire.LaneID]uint64, absent ...string) kv.
 		closed, _ := s.Closed(id)
 		change.Put = append(change.Put, coldSizes.at(id).entry(max(sizes[id], closed.Size)), coldEpochs.at(id).entry(s.coldEpoch()))
 	}
+	found := s.noteFound(sizes)
+	change.Put, change.DeletePrefix = append(change.Put, found.Put...), append(change.DeletePrefix, found.DeletePrefix...)
 	return change
 }
 

@@ -125,7 +125,7 @@ func (p *Process) OpenFile(path string) (node.File, error) {
 	if disk.Classify(err) == disk.Absent {
 		f, err = d.Open(name, disk.CreateNew)
 	}
-	return namedFile{f, d}, err
+	return &namedFile{File: f, folder: d}, err
 }
 
 // ReplaceFile implements node.Machine.
@@ -139,13 +139,21 @@ func (p *Process) ReadFile(path string) ([]byte, error) { return disk.Paths(p.Fo
 // RemoveFile implements node.Machine.
 func (p *Process) RemoveFile(path string) error { return disk.Paths(p.Folder).RemoveFile(path) }
 
-// A namedFile's sync also makes its name durable, as on common file systems.
+// A namedFile's first sync also makes its name durable, as on common file systems.
 type namedFile struct {
 	disk.File
 	folder disk.Disk
+	named  atomic.Bool
 }
 
-func (f namedFile) Sync() error { return errors.Join(f.File.Sync(), f.folder.SyncNames()) }
+func (f *namedFile) Sync() error {
+	err := f.File.Sync()
+	if err == nil && !f.named.Load() {
+		err = f.folder.SyncNames()
+		f.named.Store(err == nil)
+	}
+	return err
+}
 
 var errDead = errors.New("the process is dead")
 
