@@ -14,7 +14,8 @@ type file struct {
 }
 
 func (f *file) WriteAt(b []byte, offset int64) (n int, err error) {
-	if n = min(len(b), f.capacity-int(offset)); n < len(b) {
+	n = min(len(b), f.capacity-int(offset))
+	if n < len(b) {
 		err = syscall.ENOSPC
 	}
 	f.content = append(f.content, make([]byte, max(0, int(offset)+n-len(f.content)))...)
