@@ -179,7 +179,7 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		preferred  = c.Preferred.Load()
 		next       = int(preferred % uint32(n))
 		lastAlive  atomic.Pointer[time.Time] // when any replica with an attempt running last passed a check
-		askNext    = time.NewTimer(0)
+		askNext    = time.NewTimer(CallTimeout)
 		timeout    = time.NewTimer(CallTimeout)
 		began      = time.Now()
 		retryAt    time.Time
@@ -196,27 +196,37 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		defer cancel()
 		conn := measuredConn{c.Self.RPC.Dial(servers[i])}
 		r := Server{servers[i], replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
-		go monitor(ctx, c.checkOf(ctx, servers[i]), stuckAfter, &lastAlive, stalls)
+		asked, checkAfter := time.Now(), CheckEvery
+		if ctx.Value(longPollKey{}) != nil {
+			checkAfter += PollHold
+		}
+		watch := func() { monitor(ctx, c.checkOf(ctx, servers[i]), asked, checkAfter, stuckAfter, &lastAlive, stalls) }
+		defer time.AfterFunc(min(checkAfter, stuckAfter), watch).Stop() // Most attempts end before there is anything to watch.
 		value, err := try(ctx, r)
 		answers <- answer{i, value, err}
 	}
-	for asked := 0; ; {
-		select {
-		case <-askNext.C:
-			before := asked
-			for range n {
-				i := next
-				next = (next + 1) % n
-				if !busy[i] {
-					busy[i], errs[i] = true, fmt.Errorf("%s: no answer", servers[i])
-					asked++
-					go ask(i)
-					// There may be dozens of taps and only one that works, so after the first, several are asked at once.
-					if c.Replicas != nil || asked == 1 || asked == before+FewTaps {
-						break
-					}
+	var asked int
+	askMore := func() {
+		before := asked
+		for range n {
+			i := next
+			next = (next + 1) % n
+			if !busy[i] {
+				busy[i], errs[i] = true, fmt.Errorf("%s: no answer", servers[i])
+				asked++
+				go ask(i)
+				// There may be dozens of taps and only one that works, so after the first, several are asked at once.
+				if c.Replicas != nil || asked == 1 || asked == before+FewTaps {
+					break
 				}
 			}
+		}
+	}
+	askNext.Stop()
+	for askMore(); ; {
+		select {
+		case <-askNext.C:
+			askMore()
 			continue
 		case <-timeout.C:
 			left := CallTimeout + rpc.LongestTime(carried.size()) - time.Since(began)
@@ -277,14 +287,13 @@ const CheckKey = "tapseal-check"
 
 // monitor checks that a replica is responsive while an attempt runs on it, until ctx ends. It records the time of each
 // passed check in lastAlive. It sends on the channel stalls for each failed check, and once when the attempt has run
-// for timeout.
-func monitor(ctx context.Context, ask check, timeout time.Duration, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
-	stuck, wait := time.After(timeout), CheckEvery
-	began, carried := time.Now(), ctx.Value(loadKey{}).(*load)
-	if ctx.Value(longPollKey{}) != nil {
-		wait += PollHold
-	}
-	for ; ; wait = CheckEvery {
+// for timeout. The first check is due at checkAfter.
+func monitor(
+	ctx context.Context, ask check, began time.Time, checkAfter, timeout time.Duration,
+	lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{},
+) {
+	stuck, carried := time.After(timeout-time.Since(began)), ctx.Value(loadKey{}).(*load)
+	for wait := checkAfter - time.Since(began); ; wait = CheckEvery {
 		select {
 		case <-time.After(wait):
 			behind := min(rpc.FairTime(carried.size()), rpc.AnswerTimeout) // A check shares the link with the bytes.

@@ -48,7 +48,7 @@ func (m *measurer) measure(_ context.Context, state rules.State) error {
 // trySaving is the task that tells the observer whether the replicas can save facts. It finds out only while an epoch is waiting for some.
 func (m *measurer) trySaving(ctx context.Context, state rules.State) error {
 	if state.LastDrawn() > state.LastArchived() {
-		if err := m.copier.spread(ctx, state); err != nil {
+		if err := m.copier.spreadAll(ctx); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/overwrite"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -115,7 +116,7 @@ func (j *journal) syncTo(want uint64) error {
 		group, at, added := j.pending, j.at, j.added
 		j.pending, j.writing = j.reused[:groupHeader], true
 		j.mu.Unlock()
-		err := at.write(j.disk, group)
+		err := at.write(j.disk, j.size, group)
 		j.mu.Lock()
 		j.reused, j.at, j.synced, j.writing = group, at, added, false
 		if j.err == nil {
@@ -127,7 +128,7 @@ func (j *journal) syncTo(want uint64) error {
 }
 
 // write fills in the group's header, makes the group durable at p, and advances p.
-func (p *position) write(d disk.Disk, group []byte) (err error) {
+func (p *position) write(d disk.Disk, reserved int64, group []byte) (err error) {
 	offset := p.offset
 	p.offset += int64(len(group))
 	binary.BigEndian.PutUint64(group, p.generation)
@@ -138,7 +139,8 @@ func (p *position) write(d disk.Disk, group []byte) (err error) {
 			return err
 		}
 	}
-	if _, err := p.file.WriteAt(group, offset); err != nil {
+	tail := overwrite.Tail{File: p.file, End: offset, Length: reserved, Exact: true}
+	if err := tail.Append(group); err != nil {
 		return err
 	}
 	if err := p.file.SyncData(); err != nil {
