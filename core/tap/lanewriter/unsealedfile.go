@@ -74,6 +74,12 @@ func (u *Unsealed) path() string { return filepath.Join(u.self.Dir, UnsealedFile
 // LoadUnsealed returns what the tap's earlier runs kept. The caller must run it.
 func LoadUnsealed(self *node.Self) *Unsealed {
 	u := &Unsealed{self: self, changed: make(chan struct{}, 1), stale: true} // The file's end may be torn.
+	self.Gauge("tap_disk_failing", "1 while answers do not wait for the tap's own copy of their records.", func() float64 {
+		if _, failing := u.progress(wire.LaneID{}); failing {
+			return 1
+		}
+		return 0
+	})
 	data, err := self.Machine.ReadFile(u.path())
 	if err == nil {
 		u.file, err = self.Machine.OpenFile(u.path())
