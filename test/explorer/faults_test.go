@@ -124,7 +124,7 @@ func (a *action) loseDisk() {
 }
 
 func (a *action) spoilDisk() {
-	names := a.pick("vault", "replica", "replica", "office")
+	names := a.pick("vault", "replica", "replica", "office", "tap")
 	if a.rng.IntN(2) == 0 {
 		a.strike("hang the disk of", names, a.HangDisk, a.MendDisk)
 	} else if a.take(names...) {

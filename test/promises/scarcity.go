@@ -86,7 +86,8 @@ func (f *fault) slowDisk() {
 	if f.rng.IntN(3) == 0 {
 		percent, by = 3, 3*time.Second
 	}
-	f.endure(fmt.Sprintf("%d%% of %v by up to %v", percent, calls, by.Round(time.Millisecond)), f.oneOrAll("replica", "vault"), func(n *rig.Node) func() {
+	these := f.oneOrAll("replica", "vault", "tap")
+	f.endure(fmt.Sprintf("%d%% of %v by up to %v", percent, calls, by.Round(time.Millisecond)), these, func(n *rig.Node) func() {
 		return n.SlowCalls(calls, percent, by)
 	})
 }
