@@ -91,10 +91,11 @@ func (s *Store) put(l *lane, head *wire.Head, run RecordRange) (Outcome, error) 
 
 	// If the sender has pruned the records that this store lacks, the lane skips ahead to the sender's first tile.
 	skip := len(run.Start) > 0 && run.From > l.tree.Size()
-	tree := l.tree
+	tree := &l.draft
+	*tree = l.tree
 	if skip {
 		var err error
-		if tree, err = tree.Resume(run.From/tile.Records, run.Start); err != nil {
+		if *tree, err = tree.Resume(run.From/tile.Records, run.Start); err != nil {
 			return Outcome{}, err
 		}
 		tree.Base = run.From / tile.Records * tile.Records
@@ -128,7 +129,7 @@ func (s *Store) put(l *lane, head *wire.Head, run RecordRange) (Outcome, error) 
 		return out, nil
 	}
 
-	if err := l.checkTotals(&tree, &grow, head); err != nil {
+	if err := l.checkTotals(tree, &grow, head); err != nil {
 		return Outcome{}, err
 	}
 
@@ -143,7 +144,7 @@ func (s *Store) put(l *lane, head *wire.Head, run RecordRange) (Outcome, error) 
 	}
 	if len(grow.data) > 0 || grow.head != nil {
 		// This does what s.change would, without hashing the records a second time.
-		if err := s.setTree(l, tree, grow.head); err != nil {
+		if err := s.setTree(l, *tree, grow.head); err != nil {
 			return Outcome{}, s.journal.fail(err)
 		}
 		s.journal.add(&grow)

@@ -91,7 +91,8 @@ type lane struct {
 	State
 	// tree may have more records than Head covers. That happens in the middle of a copy from
 	// another replica, and when the lane was closed below its size. Such records are never served.
-	tree tile.Tree
+	tree  tile.Tree
+	draft tile.Tree // put's copy of tree, kept here since it is large
 
 	// unsynced holds the tiles written since the last snapshot, in order. After any failed write, Repair writes them again.
 	unsynced []tile.Saved
