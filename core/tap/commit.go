@@ -2,7 +2,6 @@ package tap
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"errors"
 	"maps"
@@ -10,9 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/proto/linkpb"
+	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -30,22 +28,26 @@ import (
 // The exchange records get a second nonce, to hide the answers' exact sizes. A leaf holds a digest and an exact size,
 // and the root is public. So a reader who found a small frame's digests in its records could try sizes until they gave the root.
 
-// errGone replaces every error from a gateway's stream. The operator chooses the text of
-// such an error, and could use it to get plaintext into the tap's log.
-var errGone = errors.New("the gateway is gone")
-
 // A commit is a frame, a connection's end or a tick, whose records are on their way to the replicas.
 type commit struct {
-	received   time.Time
-	size       int64       // its share of conn.room
-	admitted   uint64      // the lane's highest exchange number when the frame was recorded
-	oldest     uint64      // and [session.oldestOpen] just before
-	index, end uint64      // its records are [index, end) in the lane; a frame record comes first
-	frame      link.Frame  // with no pieces, for a connection's end
-	exchanges  []*exchange // one for each piece, or all that were open when the connection ended
-	pieces     []hashedPiece
-	others     bool // more than one answer was open on the connection
-	quiet      bool // few answers were open on the connection; see padding.go
+	data        []byte      // the frame's encoding, to which its pieces refer
+	amendments  uint64      // how many the gateway had when it chose the frame's vaults
+	hashed      bool        // prepare has filled in the next four
+	record      wire.Record // of the frame
+	endNonce    wire.Nonce
+	undelivered uint64      // what it adds to session.undelivered
+	heldNoise   uint32      // bytes of padding that it adds to later records
+	retained    time.Time   // when the tap was ready to record it
+	ready       bool        // the connection's loop is done with it; guarded by session.mu
+	size        int64       // its share of conn.room
+	admitted    uint64      // the lane's highest exchange number when the frame was recorded
+	oldest      uint64      // and [session.oldestOpen] just before
+	index, end  uint64      // its records are [index, end) in the lane; a frame record comes first
+	frame       link.Frame  // with no pieces, for a connection's end
+	exchanges   []*exchange // one for each piece, or all that were open when the connection ended
+	pieces      []hashedPiece
+	others      bool // more than one answer was open on the connection
+	quiet       bool // few answers were open on the connection; see padding.go
 
 	slots  []link.Slot // these two are in the order of the tree's leaves
 	leaves []wire.Leaf
@@ -59,11 +61,10 @@ type commit struct {
 
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
 type hashedPiece struct {
-	ending      wire.Hash   // the digest for the exchange's record, which has another nonce; only for a last piece
-	part        answer.Part // for its client, if it has one
-	leaf        uint32      // that part's position in the tree of receipts
-	repeated    repeated
-	wantsCounts bool
+	ending   wire.Hash   // the digest for the exchange's record, which has another nonce; only for a last piece
+	part     answer.Part // for its client, if it has one
+	leaf     uint32      // that part's position in the tree of receipts
+	repeated repeated
 }
 
 // commits is a pool, to which a commit returns after its release. At a real model's pace each piece is
@@ -77,61 +78,81 @@ func (m *commit) recycle() {
 	clear(m.frame.Pieces)
 	clear(m.exchanges)
 	clear(m.pieces)
+	for i := range m.arenas {
+		m.arenas[i] = nonblock.Emptied(m.arenas[i])
+	}
 	*m = commit{
-		frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0],
+		data: nonblock.Emptied(m.data), frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0],
 		pieces: m.pieces[:0], slots: m.slots[:0], leaves: m.leaves[:0], tree: m.tree,
 		order: m.order, receipts: m.receipts, arenas: m.arenas,
 	}
 	commits.Put(m)
 }
 
-// commit checks and hashes a frame, and appends its records to the lane. It does not wait for the
-// replicas: release does. If it returns an error, no part of the frame has been hashed or recorded.
-func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error) {
-	m := commits.Get().(*commit)
-	m.received = time.Now()
-	f := &m.frame
-	if err := canon.Decode(msg.Data, f.Code); err != nil {
-		return nil, err
+// bytes returns about how much memory m holds.
+func (m *commit) bytes() int {
+	n := len(m.data) + len(m.pieces)*pieceSize
+	for i := range m.pieces {
+		n += m.pieces[i].part.Size()
 	}
-	f.SetPromptTokens(msg.PromptTokens)
-	if err := c.check(m); err != nil {
-		return nil, err
-	}
-	if err := c.awaitQuota(ctx, m); err != nil {
-		return nil, err
-	}
-	c.frames = f.Number
+	return n
+}
 
-	frame := wire.Record{Kind: wire.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces))}
-	var endNonce wire.Nonce
+// prepare checks, encodes and hashes a frame, and makes its record. No client, counter or quota shows that it has done so,
+// and [conn.takeBack] can undo it. If it returns an error, no part of the frame has been hashed.
+func (c *conn) prepare(m *commit) error {
+	if err := c.check(m); err != nil {
+		return err
+	}
+	s, f := c.session, &m.frame
+	c.undo.save(m, s.ticker != nil)
+	m.record = wire.Record{Kind: wire.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces))}
 	m.pieces = append(m.pieces, make([]hashedPiece, len(f.Pieces))...)
 	for i, x := range m.exchanges {
-		x.noteSteering(&f.Pieces[i])
 		if x.resumed {
 			m.pieces[i].repeated = x.catchUp(&f.Pieces[i])
 		}
 	}
-	if c.session.ticker == nil {
-		frame.Nonce = c.session.encode(m)
+	if s.ticker == nil {
+		m.record.Nonce = s.encode(m, c.undo)
 	} else { // Receipts are then for ticks.
-		rand.Read(frame.Nonce[:])
+		rand.Read(m.record.Nonce[:])
 	}
-	rand.Read(endNonce[:])
-	frame.Size = m.hash(frame.Nonce, endNonce, c.planPadding(m))
-	frame.Digest = m.tree.Root()
+	rand.Read(m.endNonce[:])
+	m.record.Size = m.hash(m.record.Nonce, m.endNonce, c.planPadding(m))
+	m.record.Digest, m.hashed = m.tree.Root(), true
+	return nil
+}
 
-	s, records := c.session, []wire.Record{frame}
-	defer s.writer.Flush() // once s.mu is free, since admissions need that
+// commit appends the records of a frame that is hashed and retained, and sends them to the replicas. It does not wait for
+// those: release does.
+func (c *conn) commit(m *commit) {
+	s, f := c.session, &m.frame
+	for i, x := range m.exchanges {
+		x.noteSteering(&f.Pieces[i], c.undo[i].transcript.Extent())
+	}
+	c.undo.forget()
+	c.frames = f.Number
+	s.undelivered.Add(m.undelivered)
+	ends := c.appendFrame(m)
+	s.writer.Flush()             // once s.mu is free, since admissions need that
+	if ends && s.ticker == nil { // An answer that ends gets a receipt, so sign while the replicas sync.
+		s.signRelease(m)
+	}
+}
+
+// appendFrame appends a frame's records, and reports whether any exchange has ended.
+func (c *conn) appendFrame(m *commit) (ends bool) {
+	s, f, frame := c.session, &m.frame, &m.record
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	m.admitted, m.oldest, c.recorded = s.counters.Admitted, s.oldestOpen(), append(c.recorded, m)
-	worked, before := false, c.padding.recorded
-	c.padding.count(frame.Size, m.received)
+	records, worked, before := append(s.records[:0], *frame), false, c.padding.recorded
+	c.padding.count(frame.Size, m.retained)
 	for i, x := range m.exchanges {
 		p := &f.Pieces[i]
 		if x.first == 0 {
-			x.first, x.length.before, x.length.began = f.Number, before, m.received
+			x.first, x.length.before, x.length.began = f.Number, before, m.retained
 			if !x.isSeed() {
 				s.answered(x.admitted)
 			}
@@ -141,8 +162,9 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 		}
 		x.size, x.last, x.retainedAs = x.size+p.Size(), f.Number, c.renewed
 		if p.Finish != wire.Open {
-			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
-			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == wire.Worked
+			ends = true
+			r := c.end(x, p.Finish, m.endNonce, m.pieces[i].ending)
+			r.Credit, worked = s.credit(x, p, m.retained), worked || p.Finish == wire.Worked
 			p.Finish = r.Finish // the client, too, is told why the tap cancelled
 			if x.length.hold {
 				c.hold(x, r, m, p.Size())
@@ -155,17 +177,18 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 			x.bufferNew(*p, m.pieces[i].repeated)
 		}
 	}
-	c.backlog.Advance(m.received, max(msg.Begun, c.answered))
+	c.backlog.Advance(m.retained, c.answered)
 	// The order of the pieces is the operator's choice, and must not show in the lane.
 	slices.SortFunc(records[1:], func(a, b wire.Record) int { return cmp.Compare(a.Number, b.Number) })
 	if worked && frame.Size > 0 && m.quiet { // Idle work never shares a repeat's record, so it must not save one here.
 		records = slices.Insert(records, 1, wire.Record{Kind: wire.HeartbeatRecord})
 	}
 	m.index, m.end = c.record(records, false)
+	s.records = records
 	if worked { // Replace finished idle work at once. What the gateway refused waits for maintain, or the tap could spin.
 		c.renewSeeds()
 	}
-	return m, nil
+	return ends
 }
 
 // hash adds each piece to its exchange's transcript, and builds the frame's tree. It returns the frame's
@@ -184,14 +207,16 @@ func (m *commit) hash(nonce, endNonce wire.Nonce, extra uint32) (size uint32) {
 		for _, slot := range slots {
 			m.exchanges[slot.Piece].transcript.Prefetch(&m.frame.Pieces[slot.Piece])
 		}
+		h := link.NewHasher()
 		for i, slot := range slots {
 			p, transcript := &m.frame.Pieces[slot.Piece], &m.exchanges[slot.Piece].transcript
-			transcript.Add(p)
-			leaves[i] = transcript.Digest(nonce)
+			h.Add(transcript, p)
+			h.Digest(&leaves[i], transcript, nonce)
 			if p.Finish != wire.Open {
-				m.pieces[slot.Piece].ending = transcript.Digest(endNonce)
+				h.Digest(&m.pieces[slot.Piece].ending, transcript, endNonce)
 			}
 		}
+		h.Close()
 		if len(leaves) > len(slots) {
 			leaves[len(slots)] = wire.SizesLeaf(nonce, m.leaves)
 		}
@@ -245,6 +270,7 @@ func (c *conn) disconnect() *commit {
 	defer s.writer.Flush()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	c.takeBack()
 	c.record(nil, true)
 	s.conns = slices.DeleteFunc(s.conns, func(other *conn) bool { return other == c })
 	m := new(commit)

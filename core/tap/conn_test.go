@@ -30,8 +30,7 @@ func (talkativeGateway) Connect(linkpb.Link_ConnectServer) error {
 	return status.Error(codes.Internal, "PLAINTEXT")
 }
 
-// The log says why a connection ended using the error of whichever of send and receive returns first.
-// A test from outside cannot choose which that is, so this one calls both. The tap's other tests are in test/link.
+// The log says why a connection ended, with the error that receive returns. The tap's other tests are in test/link.
 func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		cluster := nodetest.New(t, nil)
@@ -47,8 +46,16 @@ func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c := &conn{session: new(session), stream: stream}
-		for _, err := range []error{c.receive(t.Context()), c.send(ctx)} {
+		c, ended := &conn{session: new(session), stream: stream}, []error(nil)
+		c.drop, c.pending = func(err error) { ended = append(ended, err) }, make(chan struct{}, 1)
+		c.drop(c.receive(t.Context()))
+		for len(ended) == 1 { // until a write has failed too
+			c.wake()
+			sending, stop := context.WithTimeout(ctx, time.Second)
+			c.sendWaiting(sending)
+			stop()
+		}
+		for _, err := range ended {
 			if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
 				t.Errorf("the connection ended with %v", err)
 			}

@@ -106,18 +106,27 @@ func (c *conn) quiet() bool {
 // planPadding decides which of the answers that end in a frame are padded, and returns how many bytes that adds to the
 // frame's own record.
 func (c *conn) planPadding(m *commit) (extra uint32) {
-	roundUp := func(size uint64) {
-		if more := wire.PowerOfTwo(size) - size; more > 0 && c.session.quota.takePadding(more) {
-			extra += uint32(more)
-		}
-	}
 	var size, filled, largestUnpadded, noise uint32
+	for i := range m.frame.Pieces {
+		size += m.frame.Pieces[i].Size()
+	}
+	// The quota is charged only when the frame is recorded.
+	now := time.Now()
+	room := c.session.quota.roomForPadding(now) - float64(wire.Padded(size))
+	take := func(bytes uint64) uint32 {
+		if float64(bytes) > room {
+			return 0
+		}
+		room -= float64(bytes)
+		return uint32(bytes)
+	}
+	roundUp := func(size uint64) { extra += take(wire.PowerOfTwo(size) - size) }
 	for i, x := range m.exchanges {
 		p, l := &m.frame.Pieces[i], &x.length
 		even := x.evenSize(p)
 		last := uint64(wire.Padded(even))
-		l.alone, size, filled = l.alone+last, size+p.Size(), filled+even
-		allowed := c.padding.key != nil && p.Finish.Complete() && c.padding.limiter.Allow()
+		l.alone, filled = l.alone+last, filled+even
+		allowed := c.padding.key != nil && p.Finish.Complete() && c.padding.limiter.AllowN(now, 1)
 		switch {
 		case c.padding.key == nil:
 		case !p.Finish.Complete() && (p.Size() < 1<<10 || x.isSeed() || x.call.Streamed()):
@@ -141,17 +150,17 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 			continue
 		}
 		if !allowed || !x.beganQuiet {
-			c.session.undelivered.Add(c.noise(&c.padding.noised[0], uint64(x.size+p.Size())))
+			m.undelivered += c.noise(&c.padding.noised[0], uint64(x.size+p.Size()))
 		}
 		if l.hold && (m.others || m.admitted > x.number) {
-			l.noise = c.noiseBytes(l)
+			l.noise = take(c.noiseBytes(l))
+			m.heldNoise += l.noise
 		} else if !allowed && (len(m.exchanges) > 1 || last < l.alone) {
-			noise += c.noiseBytes(l)
+			noise += take(c.noiseBytes(l))
 		}
 	}
-	more := wire.Padded(filled) - wire.Padded(size)
-	if more > 0 && m.quiet && c.session.quota.takePadding(uint64(more)) {
-		extra += more
+	if m.quiet {
+		extra += take(uint64(wire.Padded(filled) - wire.Padded(size)))
 	}
 	if 2*largestUnpadded > size { // However busy the link is, the frame's size would be close to that answer's.
 		roundUp(uint64(wire.Padded(size) + extra))
@@ -171,12 +180,8 @@ func (c *conn) noise(noised *[65]uint64, size uint64) uint64 {
 	return rand.Uint64N(1 << class)
 }
 
-func (c *conn) noiseBytes(l *length) uint32 {
-	n := c.noise(&c.padding.noised[1], max(l.alone, 1)-1) &^ 31
-	if !c.session.quota.takePadding(n) {
-		return 0
-	}
-	return uint32(n)
+func (c *conn) noiseBytes(l *length) uint64 {
+	return c.noise(&c.padding.noised[1], max(l.alone, 1)-1) &^ 31
 }
 
 // evenSize returns the size that a piece is recorded with. Log-probabilities hold their tokens' own bytes, so the sizes
@@ -199,7 +204,7 @@ func (c *conn) hold(x *exchange, r wire.Record, m *commit, size uint32) {
 		x: x, record: r, until: l.before.bytes + (span+step-1)/step*step, oldest: m.oldest,
 		records: p.recorded.records - l.before.records, frame: new(repeatable), lastSize: size,
 	}
-	if took := m.received.Sub(l.began); took >= quickAnswer {
+	if took := m.retained.Sub(l.began); took >= quickAnswer {
 		h.pause = min(took/time.Duration(h.records-1), time.Second)
 	}
 	for i, x := range m.exchanges {
@@ -402,14 +407,23 @@ func (t *tap) endPadding(ctx context.Context) {
 	_ = s.writer.Wait(ctx, size) // It gives up by itself if no majority answers.
 }
 
-// takePadding counts some bytes of padding, and reports true, if that leaves the link far from refusing a request.
-func (q *quota) takePadding(bytes uint64) bool {
+// roomForPadding returns how many bytes would leave the link far from refusing a request.
+func (q *quota) roomForPadding(now time.Time) float64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.drain(time.Now())
-	if b := &q.buckets[wire.ByByte]; b.size > 0 && max(0, b.level)+float64(bytes) > b.size/4 {
+	q.drain(now)
+	if b := &q.buckets[wire.ByByte]; b.size > 0 {
+		return b.size/4 - max(0, b.level)
+	}
+	return math.Inf(1)
+}
+
+// takePadding counts some bytes of padding, and reports true, if there is room for them.
+func (q *quota) takePadding(bytes uint64) bool {
+	now := time.Now()
+	if float64(bytes) > q.roomForPadding(now) {
 		return false
 	}
-	q.fill(wire.Totals{Bytes: bytes})
+	q.add(now, wire.Totals{Bytes: bytes})
 	return true
 }

@@ -4,7 +4,8 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 
-	"github.com/tapseal/tapseal/core/nonblock"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -12,8 +13,8 @@ import (
 // response were committed: the tap's signature on the root of a tree, and the path from the client's leaf to that root.
 
 // encode turns each of m's pieces into the bytes that its client will get, and builds the tree of their receipts. It
-// returns the nonce by which m's record commits that tree.
-func (s *session) encode(m *commit) wire.Nonce {
+// returns the nonce by which m's record commits that tree. It adds to undo, unless that is nil.
+func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 	var blind wire.Hash
 	cryptorand.Read(blind[:])
 	m.order = m.order[:0]
@@ -32,22 +33,28 @@ func (s *session) encode(m *commit) wire.Nonce {
 	}
 	m.receipts = wire.BuildTree(len(m.order), m.receipts, inParts, func(leaves []wire.Hash, from int) {
 		pieces, arena := m.order[from:][:len(leaves)], &m.arenas[from/wire.TreePart]
-		*arena = nonblock.Emptied(*arena)
-		for leaf, i := range pieces { // a loop of its own for speed: the processor then fetches many calls at once
-			m.pieces[i].leaf, m.pieces[i].wantsCounts = uint32(from+leaf), m.exchanges[i].call.WantsCounts
+		for leaf, i := range pieces { // a loop of its own for speed: the processor then fetches many responses at once
+			m.pieces[i].leaf = uint32(from + leaf)
+			m.exchanges[i].response.Prefetch()
 		}
+		h := link.NewHasher()
 		for leaf, i := range pieces {
 			x, p, hashed := m.exchanges[i], &m.frame.Pieces[i], &m.pieces[i]
 			if had := hashed.repeated.bytes; had > 0 {
 				p = new(*p)
 				p.Text = p.Text[had:]
 			}
-			if hashed.wantsCounts {
+			if x.wantsCounts {
 				p = x.withCounts(*p)
 			}
-			*arena = x.response.Encode(*arena, &hashed.part, p, &blind, nil)
-			leaves[leaf] = hashed.part.Leaf
+			var saved *answer.Undo
+			if undo != nil {
+				saved, undo[i].encoded = &undo[i].response, true
+			}
+			*arena = x.response.Encode(h, *arena, &hashed.part, p, saved)
+			x.response.Leaf(h, &leaves[leaf], &hashed.part, &blind)
 		}
+		h.Close()
 	})
 	m.release = wire.Release{Lane: s.id, Tag: s.tag, Pieces: uint32(len(m.order)), Root: m.receipts.Root()}
 	return m.release.Nonce()

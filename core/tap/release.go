@@ -1,7 +1,6 @@
 package tap
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -12,26 +11,83 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// release waits until a majority of replicas has synced m's records, and only then hands its text to the clients.
-// Under a release schedule, ticks.go hands the text over. release still waits, so that a gateway cannot outrun the replicas.
+// This file hands a frame's text to the clients, once a majority of replicas has synced its records.
 //
-// If the tap crashes before the wait ends, it has released nothing, though the records may still be
-// sealed into an epoch. Once the wait has ended, the records are sure to be sealed and open to that
+// If the tap crashes before that, it has released nothing, though the records may still be
+// sealed into an epoch. Afterwards the records are sure to be sealed and open to that
 // epoch's draw, whatever becomes of the tap.
-func (c *conn) release(ctx context.Context, m *commit) {
-	s := c.session
-	// An answer that ends gets a receipt, so sign while the replicas sync.
-	if s.ticker == nil && slices.ContainsFunc(m.frame.Pieces, func(p link.Piece) bool { return p.Finish != wire.Open }) {
-		s.signRelease(m)
+
+// releaseCommittedFrames is for [lanewriter.Writer.Notify].
+func (s *session) releaseCommittedFrames() {
+	for _, c := range s.liveConns() {
+		c.releaseFrames(nil)
 	}
-	err := c.awaitCommit(ctx, m)
-	if err == nil && len(m.frame.Pieces) == 0 { // m is the connection's end
+}
+
+// letRelease says that the connection's loop is done with m, which it has recorded. It may be committed already.
+func (c *conn) letRelease(m *commit) {
+	c.session.mu.Lock()
+	end := m.end
+	m.ready = true
+	c.session.mu.Unlock()
+	if w := c.session.writer; end <= w.Safe() || w.Err() != nil {
+		c.releaseFrames(nil)
+	}
+}
+
+// releaseFrames releases the connection's frames that are committed, in order. If giveUp is not nil, it fails the others.
+func (c *conn) releaseFrames(giveUp error) {
+	c.releasing.Lock()
+	defer c.releasing.Unlock()
+	for m := c.oldestRecorded(); m != nil; m = c.oldestRecorded() {
+		switch {
+		case m.end <= c.session.writer.Safe():
+			c.release(m, nil)
+		case giveUp != nil:
+			c.release(m, giveUp)
+		case c.session.writer.Err() != nil:
+			sleep.Wake(c.troubled)
+			return
+		default:
+			return
+		}
+		c.forget(m)
+	}
+}
+
+// oldestRecorded returns the frame that is to be released next, or nil if there is none yet.
+func (c *conn) oldestRecorded() *commit {
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	if len(c.recorded) == 0 || !c.recorded[0].ready {
+		return nil
+	}
+	return c.recorded[0]
+}
+
+// forget frees the oldest commit, which has been released.
+func (c *conn) forget(m *commit) {
+	c.session.mu.Lock()
+	c.recorded = slices.Delete(c.recorded, 0, 1)
+	c.session.mu.Unlock()
+	if len(m.frame.Pieces) == 0 { // m is the connection's end
+		close(c.released)
+	}
+	c.room.Release(m.size)
+	m.recycle()
+}
+
+// release hands over a frame that is committed, or else err. Under a release schedule, ticks.go hands the text over.
+// Frames still wait here, so that a gateway cannot outrun the replicas. The caller holds c.releasing.
+func (c *conn) release(m *commit, err error) {
+	s, ctx := c.session, c.alive
+	if err == nil && len(m.frame.Pieces) == 0 {
 		lost := slices.Clone(m.exchanges)
 		s.connections.Go(func() { c.resume(ctx, lost) })
 		return
 	}
 	if err == nil {
-		s.committed(m.received)
+		s.committed(m.retained)
 	}
 	if s.ticker == nil {
 		s.handOver(m, err)
@@ -110,31 +166,6 @@ func (x *exchange) wantsReceipt(p *link.Piece) bool {
 		x.behind = x.call.Behind()
 	}
 	return p.Finish != wire.Open || x.call.EveryRelease || unsigned && len(p.Text) > 0 && !x.behind
-}
-
-// releaseAll releases the connection's frames until there are no more.
-func (c *conn) releaseAll(ctx context.Context) {
-	look := sleep.NextBeat(stalledEvery)
-	if c.session.ticker != nil { // Clients must then get nothing between ticks.
-		look = nil
-	}
-	for {
-		select {
-		case m, ok := <-c.committing:
-			if !ok {
-				return
-			}
-			c.release(ctx, m)
-			c.forget(m)
-		case <-look:
-			look = sleep.NextBeat(stalledEvery)
-			attendToStalled(c.unreleased())
-		case <-c.stranded:
-			for _, x := range c.cancelLatecomers() {
-				x.abandon()
-			}
-		}
-	}
 }
 
 // fail sends the client an error in place of the rest of its answer, and cancels the exchange.

@@ -36,7 +36,9 @@ func newReleaser(t *testing.T) *releaser {
 	r.url = "http://" + openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
 		x := &exchange{call: call, session: s}
 		x.response.Init(call)
-		x.soFar.Preamble, x.response.Receipts, call.Unsigned = x.response.Bind(call, c.Accord), x, false
+		h := link.NewHasher()
+		defer h.Close()
+		x.soFar.Preamble, x.response.Receipts, call.Unsigned = x.response.Bind(h, call, c.Accord), x, false
 		x.response.KeepAlive()
 		r.started <- x
 		return func(wire.FinishReason) {}, nil
@@ -57,7 +59,7 @@ func (r *releaser) release(exchanges ...*exchange) {
 	for range exchanges {
 		m.frame.Pieces = append(m.frame.Pieces, link.Piece{Text: []byte("a")})
 	}
-	r.session.encode(m)
+	r.session.encode(m, nil)
 	r.roots = append(r.roots, m.release.Root)
 	r.session.handOver(m, nil)
 }

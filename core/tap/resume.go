@@ -130,10 +130,10 @@ func (x *exchange) abandon() {
 	x.letGo()
 }
 
-// noteSteering keeps the choices behind a stream's next piece, which the transcript must not have yet.
-func (x *exchange) noteSteering(p *link.Piece) {
+// noteSteering keeps the choices behind a stream's next piece, which follows so much of its answer.
+func (x *exchange) noteSteering(p *link.Piece, before link.Extent) {
 	if x.steered != nil {
-		n := copy(x.steered[x.transcript.Extent().Metadata:], p.Metadata)
+		n := copy(x.steered[before.Metadata:], p.Metadata)
 		x.steered = append(x.steered, p.Metadata[n:]...)
 	}
 }
@@ -193,6 +193,7 @@ func (s *session) move(x *exchange, request *link.Exchange, served time.Time) (m
 		return false, true
 	}
 	c.begin(x, request)
+	c.wake()
 	s.lastResumed = x.number
 	s.resumes.Add(1)
 	return true, false

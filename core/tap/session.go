@@ -56,10 +56,11 @@ type session struct {
 	writer      *lanewriter.Writer
 	started     time.Time
 	connections sync.WaitGroup
-	halted      atomic.Bool   // the lane could not commit when maintain last looked, so it hands out no seeds
-	offered     atomic.Bool   // some gateway has said that it is serving
-	delivered   atomic.Uint64 // the exact figure behind counters.Delivered, which never leaves the tap
-	undelivered atomic.Uint64 // the noise that is taken from it
+	live        atomic.Pointer[[]*conn] // see liveConns; changed under mu
+	halted      atomic.Bool             // the lane could not commit when maintain last looked, so it hands out no seeds
+	offered     atomic.Bool             // some gateway has said that it is serving
+	delivered   atomic.Uint64           // the exact figure behind counters.Delivered, which never leaves the tap
+	undelivered atomic.Uint64           // the noise that is taken from it
 
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
 	// in a head, and the lock ensures that they describe exactly the records up to that size.
@@ -73,6 +74,7 @@ type session struct {
 	lastConn uint32            // how many have been numbered
 	closed   []link.ClosedConn // recently closed connections; see announce
 	appended bool              // whether any record was appended since the last heartbeat
+	records  []wire.Record     // a buffer for a frame's
 	renewal  renewal
 	crash    worstCrash
 	health   gatewayHealth
@@ -144,15 +146,15 @@ type exchange struct {
 	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
 	named       int    // which of profiles its answer has
 	steered     []byte // see [link.Exchange.Retrace]; nil unless that may be needed
-	repetition  repetition
-	length      length
-	transcript  link.Transcript
+	wantsCounts bool   // see [api.Call.WantsCounts]; never changes
+	progress
 }
 
 // newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.
 func (t *tap) newSession(ctx context.Context, lane quorum.VouchedLane) *session {
 	id := lane.ID
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
+	s.writer.Notify(s.releaseCommittedFrames)
 	s.tag, s.vouchers, s.owners = lane.Tag, lane.Vouchers, map[string]string{}
 	s.leases.Store(&heldLeases{lane.Leases.Header(), lane.Asked})
 	s.connections.Go(func() { s.keepLeases(ctx) })
@@ -272,7 +274,7 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profi
 	return nil
 }
 
-// begin numbers an exchange, and queues its request on the connection. The caller holds session.mu.
+// begin numbers an exchange, and queues its request for the next batch. The caller holds session.mu.
 func (c *conn) begin(x *exchange, request *link.Exchange) {
 	s := c.session
 	s.counters.Admitted++
@@ -293,7 +295,7 @@ func (c *conn) begin(x *exchange, request *link.Exchange) {
 	}
 	c.batch.Start = append(c.batch.Start, request)
 	c.queued += len(request.Prompt) + len(request.Retrace) + request.Headers.Size()
-	c.wake()
+	c.sender.unsent.Store(true)
 }
 
 // pick returns the connection for a new exchange with one of the given profiles, or with any if they are nil. It

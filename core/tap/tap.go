@@ -12,7 +12,7 @@
 // To follow a request, read these files in order:
 //
 //   - tap.go, models.go and session.go admit it, and choose a gateway;
-//   - conn.go sends it to the gateway, and receives the answer in frames;
+//   - send.go sends it to the gateway, and receive.go reads the answer in frames;
 //   - commit.go checks and hashes each frame, and appends its records to the lane;
 //   - padding.go adds records that hide an answer's length, if the link is quiet;
 //   - release.go waits for the replicas, and hands the text to the client;
@@ -145,7 +145,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	t.gauge("replicas_in_step", "Replicas that acknowledge this tap's records promptly.", func(s *session) int { return s.writer.InStep() })
 	t.gauge("committing_frames", "Frames waiting for a majority of replicas.", func(s *session) (n int) {
 		for _, c := range s.conns {
-			n += len(c.committing)
+			n += len(c.recorded)
 		}
 		return n
 	})
@@ -184,7 +184,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 			Name: name, ProbeGap: func() time.Duration { return self.Policy().Probe.Duration / wire.Checkers },
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
 			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, Balanced: self.Balanced != nil && *self.Balanced,
-			Writers: &t.writers, Serves: t.serves, Starting: t.starting,
+			Writers: &t.writers, Flush: t.flush, Serves: t.serves, Starting: t.starting,
 			ProxyProtocolFrom: opts.ProxyProtocolFrom, ForwardedForFrom: opts.ForwardedForFrom,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
 			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign, WhoseLink: t.whoseLink,
@@ -418,10 +418,13 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 	request.Profile, request.OtherProfiles = profiles[0], profiles[1:]
 	x := &exchange{
 		call: call, session: s, profiles: profiles, input: wire.Padded(uint32(len(request.Prompt))), admitted: now,
-		transcript: *link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
+		wantsCounts: call.WantsCounts, validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
 	x.response.Init(call)
-	x.soFar.Preamble, x.prompt, x.charged = x.response.Bind(call, a), uint32(prompt), charged
+	h := link.NewHasher()
+	h.Begin(&x.transcript, a, request)
+	x.soFar.Preamble, x.prompt, x.charged = x.response.Bind(h, call, a), uint32(prompt), charged
+	h.Close()
 	x.response.Receipts, x.counts.model = x, &model.Profile
 	if request.Earns() {
 		x.earns = &model.Profile

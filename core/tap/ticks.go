@@ -217,7 +217,7 @@ func (s *session) tick() *commit {
 	if m == nil {
 		return nil
 	}
-	record := wire.Record{Kind: wire.TickRecord, Nonce: s.encode(m)}
+	record := wire.Record{Kind: wire.TickRecord, Nonce: s.encode(m, nil)}
 	record.Number = uint64(m.release.Pieces)
 
 	defer s.writer.Flush()

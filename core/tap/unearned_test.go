@@ -50,7 +50,7 @@ func TestUnearnedTimeDoesNotDivideAnswersOfOnePaddedLength(t *testing.T) {
 	seen := func(age time.Duration) map[uint64]int {
 		counts := map[uint64]int{}
 		for range 1000 {
-			x := &exchange{length: length{padded: true}}
+			x := &exchange{progress: progress{length: length{padded: true}}}
 			got := x.unearned(wire.Compute{Accelerators: 1}, age, true)
 			if cost := uint64(age.Microseconds()); got < cost || got > 4*cost {
 				t.Fatalf("%v counts as %d", age, got)

@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -23,18 +23,48 @@ const (
 	stalledEvery   = 500 * time.Millisecond // how often a connection looks for streams that are due a keep-alive
 )
 
-// awaitCommit returns nil once m's records are committed, or an error once its answers should wait no longer.
-func (c *conn) awaitCommit(ctx context.Context, m *commit) error {
-	const steps = 25 // for each look
-	for i := 0; ; i++ {
-		err := c.session.writer.Wait(ctx, m.end)
-		if err != lanewriter.ErrNoMajority || !c.session.writer.WorthWaiting() {
-			return err
+// attend looks after the connection's answers while they wait, until its end has been released.
+func (c *conn) attend(ctx context.Context) {
+	look := sleep.NextBeat(stalledEvery)
+	if c.session.ticker != nil { // Clients must then get nothing between ticks.
+		look = nil
+	}
+	for {
+		select {
+		case <-c.released:
+			return
+		case <-c.troubled:
+			c.awaitMajority(ctx)
+		case <-look:
+			look = sleep.NextBeat(stalledEvery)
+			c.releasing.Lock()
+			attendToStalled(c.unreleased())
+			c.releasing.Unlock()
+		case <-c.stranded:
+			c.releasing.Lock()
+			for _, x := range c.cancelLatecomers() {
+				x.abandon()
+			}
+			c.releasing.Unlock()
 		}
-		if i%steps == 0 && c.session.ticker == nil {
+	}
+}
+
+// awaitMajority returns once the lane can commit again, or it has failed the frames that should wait no longer.
+func (c *conn) awaitMajority(ctx context.Context) {
+	const steps = 25 // for each look
+	s := c.session
+	for i := 0; s.writer.Err() != nil && c.oldestRecorded() != nil; i++ {
+		if err := s.writer.Err(); ctx.Err() != nil || !s.writer.WorthWaiting() {
+			c.releaseFrames(cmp.Or(ctx.Err(), err))
+			return
+		}
+		if i%steps == 0 && s.ticker == nil {
+			c.releasing.Lock()
 			waiting := c.unreleased()
-			c.session.refuseLatecomers(waiting)
+			s.refuseLatecomers(waiting)
 			attendToStalled(waiting)
+			c.releasing.Unlock()
 		}
 		sleep.Beat(ctx, stalledEvery/steps)
 	}
@@ -99,17 +129,8 @@ func (c *conn) unreleasedLocked() []*exchange {
 	return all
 }
 
-// forget frees a commit that has been released.
-func (c *conn) forget(m *commit) {
-	c.session.mu.Lock()
-	c.recorded = slices.DeleteFunc(c.recorded, func(other *commit) bool { return other == m })
-	c.session.mu.Unlock()
-	c.room.Release(m.size)
-	m.recycle()
-}
-
 // attendToStalled sends keep-alives, at times that follow from a stream's admission alone, unless it has had text since
-// the last call. Only the goroutine that hands over these exchanges' text may call it, and without session.mu.
+// the last call. Only whoever may hand over these exchanges' text may call it, and without session.mu.
 func attendToStalled(exchanges []*exchange) {
 	now := time.Now()
 	for _, x := range exchanges {

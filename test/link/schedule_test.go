@@ -64,8 +64,10 @@ func (r *rig) serve(path, body string, gateway func(exchange)) (got served) {
 		if err != nil {
 			r.t.Fatalf("%s: %v", received, err)
 		}
-		answer, _ := openaiclient.ReadAnswer(received)
-		got.receipts, got.texts, before = append(got.receipts, receipt), append(got.texts, string(answer.Text[before:])), len(answer.Text)
+		got.receipts = append(got.receipts, receipt)
+		if answer, _ := openaiclient.ReadAnswer(received); answer != nil { // It does not read every API.
+			got.texts, before = append(got.texts, string(answer.Text[before:])), len(answer.Text)
+		}
 	}
 	if line := resp.Header.Get(openai.ReceiptHeader); line != "" {
 		received = []byte(got.body)

@@ -39,7 +39,6 @@ type Writer struct {
 	stream       bool
 	everyRelease bool
 	embeds       bool // see [link.Embeds]
-	bound        bool // Bind has been called
 	begun        bool // some of a stream's events have been sent
 	keptAlive    bool // a keep-alive has been sent; as with begun, it is then too late for an error status
 	withheld     int  // bytes in parts that have been encoded, and not yet sent
@@ -122,7 +121,7 @@ func (w *Writer) Release(p *link.Piece, receipt []byte) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var part Part
-	*arena = w.encode((*arena)[:0], &part, p)
+	*arena = w.encode(nil, (*arena)[:0], &part, p)
 	return w.send(&part, p, receipt)
 }
 

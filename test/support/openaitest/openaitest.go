@@ -71,7 +71,9 @@ func Bind(c *nodetest.Cluster, tap string, call *api.Call) *Tap {
 	if call.WantsLeases {
 		call.Leases = Leases(c, tap, time.Now(), time.Now(), time.Now()).Header()
 	}
-	return &Tap{c, tap, call, To(call).Bind(call, c.Accord)}
+	h := link.NewHasher()
+	defer h.Close()
+	return &Tap{c, tap, call, To(call).Bind(h, call, c.Accord)}
 }
 
 // Leases returns leases of the key with which the named tap signs. Each replica in turn gives one, with the next date.
@@ -86,9 +88,11 @@ func Leases(c *nodetest.Cluster, tap string, dates ...time.Time) (leases wire.Le
 
 // Encode encodes the next piece, and returns what [answer.Writer.Send] needs.
 func (t *Tap) Encode(p *link.Piece) (*answer.Part, *wire.Receipt) {
-	part := new(answer.Part)
-	To(t.call).Encode(nil, part, p, &wire.Hash{2}, nil)
-	return part, sign(t.cluster, t.name, &wire.Receipt{Preamble: t.preamble, Coverage: part.Coverage}, part.Leaf)
+	part, h, leaf := new(answer.Part), link.NewHasher(), new(wire.Hash)
+	To(t.call).Encode(h, nil, part, p, nil)
+	To(t.call).Leaf(h, leaf, part, &wire.Hash{2})
+	h.Close()
+	return part, sign(t.cluster, t.name, &wire.Receipt{Preamble: t.preamble, Coverage: part.Coverage}, *leaf)
 }
 
 // Release sends the next piece with its receipt, which it returns.

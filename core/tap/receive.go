@@ -1,0 +1,205 @@
+package tap
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/nonblock"
+	"github.com/tapseal/tapseal/core/proto/linkpb"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// This file is the loop that reads what a gateway sends.
+//
+// A frame is hashed as soon as it comes, and recorded once the gateway says that the vaults have retained it. The
+// gateway may send it before it knows that, so that the hashing and the vaults' syncs overlap. Only the oldest such frame is
+// hashed, and later ones wait. So there is never more than one frame to take back, if the connection ends (undo.go).
+
+// errGone replaces every error from a gateway's stream. The operator chooses the text of
+// such an error, and could use it to get plaintext into the tap's log.
+var errGone = errors.New("the gateway is gone")
+
+var errDisplaced = errors.New("a frame was stored in vaults that amendments have since displaced")
+
+// A message is the latest from a gateway. Its Data lasts only until the next.
+type message struct {
+	linkpb.Message
+	rest []byte
+}
+
+// decode is an [rpc.Borrower], which does not copy the frame.
+func (m *message) decode(encoded []byte) error {
+	var data []byte
+	for m.rest = nonblock.Emptied(m.rest); len(encoded) > 0; {
+		field, kind, n := protowire.ConsumeField(encoded) // The stream has checked that each is whole.
+		if field == dataField && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(encoded)
+			data, _ = protowire.ConsumeBytes(encoded[tag:])
+		} else {
+			m.rest = append(m.rest, encoded[:n]...)
+		}
+		encoded = encoded[n:]
+	}
+	err := proto.Unmarshal(m.rest, &m.Message)
+	m.Data = data
+	return err
+}
+
+// receive handles the gateway's messages, until the connection fails or a frame breaks the protocol. The connection gets
+// no exchanges until its first message has told the tap the gateway's capacity.
+func (c *conn) receive(ctx context.Context) error {
+	var in message
+	for first, decode := true, rpc.Borrower(in.decode); ; first = false {
+		c.awaited.Store(0)
+		if c.stream.RecvMsg(decode) != nil {
+			return errGone
+		}
+		c.awaited.Store(notListening)
+		c.noteState(&in.Message, first)
+		if err := c.take(ctx, &in.Message); err != nil {
+			return err
+		}
+	}
+}
+
+// noteState takes in what every message says of the gateway. One that has nothing else is a heartbeat.
+func (c *conn) noteState(msg *linkpb.Message, first bool) {
+	s, now := c.session, time.Now()
+	heard := now.Sub(s.started)
+	if msg.Stuck { // Like a dead gateway, it then gets no new exchanges. But it keeps those that it has.
+		heard -= deadAfter
+	} else if msg.Unused {
+		heard += link.UnusedPause
+	}
+	c.heard.Store(int64(heard))
+	began := !c.refusing.Swap(msg.Refusing) && msg.Refusing
+	c.saysStuck.Store(msg.Stuck)
+	if msg.Stuck || began {
+		s.wakeStranded()
+	}
+	c.seedless.Store(msg.Refusing && !msg.TakesSeeds)
+	c.gather.Store(int64(msg.GatherMs) * int64(time.Millisecond))
+	c.setLacks(s.self.Accord(), msg.Lacks)
+	if first {
+		c.capacity = int(min(msg.Capacity, maxOpen))
+		c.padding.setKey(msg.RecordKey)
+		s.add(c)
+	}
+	if !msg.Refusing {
+		s.offered.Store(true)
+		c.serving = now
+	}
+	if msg.Behind {
+		s.excuseStreams()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, number := range msg.Accepted {
+		if x := c.open[number]; x != nil {
+			x.accepted = true
+		}
+	}
+	c.backlog.Advance(now, msg.Begun)
+}
+
+// take handles a message's frame, its renewal, and its word of what is retained.
+func (c *conn) take(ctx context.Context, msg *linkpb.Message) error {
+	hasFrame, retained := len(msg.Data) > 0, msg.Retained
+	if hasFrame && !msg.Early || !hasFrame && msg.Renew > 0 {
+		retained = math.MaxUint64
+	}
+	if hasFrame {
+		m := commits.Get().(*commit)
+		m.data, m.amendments = append(m.data, msg.Data...), msg.Amendments
+		if err := canon.Decode(m.data, m.frame.Code); err != nil {
+			return err
+		}
+		m.frame.SetPromptTokens(msg.PromptTokens)
+		c.early = append(c.early, m)
+	}
+	for len(c.early) > 0 {
+		m := c.early[0]
+		if !m.hashed {
+			if err := c.prepare(m); err != nil {
+				return err
+			}
+		}
+		if m.frame.Number > retained {
+			break
+		}
+		if err := c.awaitRoom(ctx, m); err != nil {
+			return err
+		}
+		c.early = slices.Delete(c.early, 0, 1)
+		c.commit(m)
+		if len(c.early) == 0 || c.early[0].frame.Number > retained {
+			c.session.relay.NoteStored(link.ConnID{Lane: c.session.id, Conn: c.number}, m.admitted, msg.Stored, msg.Checkpoint)
+		}
+		m.size = int64(min(max(m.bytes(), maxWaiting/maxCommitting), maxWaiting))
+		_ = c.room.Acquire(context.Background(), m.size) // It waits only for release, which a recorded frame must reach.
+		c.letRelease(m)
+	}
+	if len(c.early) > link.MaxEarly {
+		return errors.New("too many frames have come before their confirmation")
+	}
+	if !hasFrame && msg.Renew > 0 {
+		if vaultsLeftSince(c.session.self.Accord(), msg.Amendments) > 1 {
+			return errDisplaced
+		}
+		c.noteRenewed(msg)
+	}
+	return nil
+}
+
+// awaitRoom waits until the link's limits let it record a frame that is retained, and charges the frame to them.
+func (c *conn) awaitRoom(ctx context.Context, m *commit) error {
+	s := c.session
+	m.retained = time.Now()
+	weight := link.FrameWeight(s.self.Accord().Limits().Schedule)
+	if len(m.data) >= 16<<10 { // It may be full, and then others follow in the same round.
+		weight = 1
+	}
+	if c.limiter.WaitN(ctx, weight) != nil {
+		return errGone
+	}
+	t := wire.Totals{Bytes: uint64(m.record.Size) + uint64(m.heldNoise)}
+	for i, x := range m.exchanges {
+		if p := &m.frame.Pieces[i]; p.Finish != wire.Open && x.size+p.Size() > 0 {
+			t.Exchanges++
+		}
+	}
+	for !s.quota.takeFrame(time.Now(), t) {
+		if !sleep.For(ctx, quotaRecheck) {
+			return errGone
+		}
+		c.heard.Store(int64(time.Since(s.started))) // it is the tap that is not listening
+	}
+	if vaultsLeftSince(s.self.Accord(), m.amendments) > 1 {
+		return errDisplaced
+	}
+	return nil
+}
+
+// vaultsLeftSince returns how many vaults have been retired, moved or given a new key since the accord had so many
+// amendments. A frame that the vaults have only just confirmed can do without one. A gateway and vaults that were cut off
+// together may have missed more, and nobody will read what they stored.
+func vaultsLeftSince(a *wire.Accord, amendments uint64) int {
+	if amendments >= a.AmendmentCount() {
+		return 0
+	}
+	then := a
+	for then.AmendmentCount() > amendments {
+		then = then.Previous()
+	}
+	return len(then.Displaced(*a.Latest(), wire.Vault))
+}

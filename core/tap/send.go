@@ -1,0 +1,134 @@
+package tap
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/nonblock"
+	"github.com/tapseal/tapseal/core/proto/linkpb"
+	"github.com/tapseal/tapseal/core/sleep"
+)
+
+// This file sends requests to a gateway, in batches.
+
+const (
+	// batchInterval is the least time between messages to a gateway, on average. Without it, a busy link would wake
+	// the gateway for every request. On a quiet link, requests are further apart and are not delayed.
+	batchInterval = 500 * time.Microsecond
+	maxGather     = 64 * time.Millisecond // the most to which a gateway may raise that
+
+	dataField = 1 // of a [linkpb.Message]
+)
+
+// A sender is a connection's state for this file.
+type sender struct {
+	unsent atomic.Bool // requests have been admitted since the last batch
+
+	mu         sync.Mutex // keeps batches in order; it is taken before session.mu, and never held while waiting
+	due        time.Time  // when the next batch may leave
+	batch      link.RequestBatch
+	msg        linkpb.Message
+	head, data []byte
+}
+
+// introduce tells the gateway which connection this is.
+func (c *conn) introduce() {
+	id := link.ConnID{Lane: c.session.id, Conn: c.number}
+	c.stream.Post(&linkpb.Message{Data: canon.Encode(id.Code)})
+}
+
+// flush is [api.Options.Flush].
+func (t *tap) flush() {
+	if s := t.session.Load(); s != nil {
+		for _, c := range s.liveConns() {
+			if c.sender.unsent.Load() && !c.sendNow() {
+				c.wake()
+			}
+		}
+	}
+}
+
+// sendNow sends the batch, unless that would mean waiting. It reports whether nothing is left to send.
+func (c *conn) sendNow() bool {
+	if c.gather.Load() > 0 || !c.stream.Socket().CaughtUp() || !c.sender.mu.TryLock() {
+		return false
+	}
+	defer c.sender.mu.Unlock()
+	now := time.Now()
+	return !now.Before(c.sender.due) && !c.send(now, false)
+}
+
+// wake has the batch sent soon, for a caller that holds session.mu or cannot wait.
+func (c *conn) wake() { sleep.Wake(c.pending) }
+
+// sendWaiting sends what sendNow has not, until ctx ends.
+func (c *conn) sendWaiting(ctx context.Context) {
+	for more := false; ; {
+		if !more {
+			select {
+			case <-c.pending:
+			case <-ctx.Done():
+				return
+			}
+			if gather := time.Duration(c.gather.Load()); gather > 0 {
+				sleep.Beat(ctx, min(gather, maxGather))
+			}
+			c.sender.mu.Lock()
+			wait := time.Until(c.sender.due)
+			c.sender.mu.Unlock()
+			sleep.Precisely(wait)
+		} else {
+			runtime.Gosched() // The tap may have only one thread.
+		}
+		if c.stream.Socket().Flush() != nil || ctx.Err() != nil { // Nothing must pile up in front of the next batch.
+			c.drop(errGone)
+			return
+		}
+		select {
+		case <-c.pending: // It is about what came meanwhile, which goes with this batch.
+		default:
+		}
+		c.sender.mu.Lock()
+		more = c.send(time.Now(), true)
+		c.sender.mu.Unlock()
+	}
+}
+
+// send posts the batch, and may add a slice of a prompt. It reports whether slices are left. The caller holds c.sender.mu.
+func (c *conn) send(now time.Time, withSlice bool) (more bool) {
+	s, out := c.session, &c.sender
+	var slice link.Slice
+	s.mu.Lock()
+	out.unsent.Store(false)
+	if withSlice {
+		slice = c.sliced.next()
+	}
+	out.batch, c.batch = c.batch, out.batch
+	out.msg.Renew, c.renew, c.queued, more = c.renew, 0, 0, c.sliced.bytes > 0
+	c.shedding = s.backlog.Overloaded(now)
+	out.msg.Refusing = c.shedding
+	s.mu.Unlock()
+
+	if earliest := now.Add(-2 * batchInterval); out.due.Before(earliest) { // The server's loops may flush together.
+		out.due = earliest
+	}
+	out.due, out.msg.Slice = out.due.Add(batchInterval), out.msg.Slice[:0]
+	if len(slice.Text) > 0 {
+		out.msg.Slice = canon.Append(out.msg.Slice, slice.Code)
+	}
+	out.data = canon.Append(out.data, out.batch.Code)
+	out.head, _ = proto.MarshalOptions{}.MarshalAppend(out.head[:0], &out.msg) // It has no string, and so cannot fail.
+	out.head = protowire.AppendVarint(protowire.AppendTag(out.head, dataField, protowire.BytesType), uint64(len(out.data)))
+	c.stream.PostEncoded(out.head, out.data)
+	clear(out.batch.Start)
+	out.batch, out.data = link.RequestBatch{Start: out.batch.Start[:0]}, nonblock.Emptied(out.data)
+	return more
+}
