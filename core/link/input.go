@@ -22,5 +22,8 @@ func LastInput(prompt []byte) int {
 // Earns reports whether the answer to x can earn credit, under a profile that declares its work.
 func (x *Exchange) Earns() bool {
 	_, fresh := x.Nonce()
+	if fresh && PlainPrompt(x.Prompt) { // It has no schema, and a search forwards is many times faster.
+		return bytes.Contains(x.Prompt, []byte(`{"role":"user"`)) || bytes.Contains(x.Prompt, []byte(`{"role":"tool"`))
+	}
 	return fresh && LastInput(x.Prompt) >= 0
 }
