@@ -4,6 +4,8 @@
 // when that exceeds maxWait, and the queue has kept growing while it moved. What a pause or a slow second has left
 // behind does not count: see [Link]. During overload the queue is kept much shorter, since a longer one would serve no
 // more requests. journal/admission.md has the measurements.
+//
+// unread.go does the same for the queue of the tap's own processors, and lag.go says which of several servers to avoid.
 package backlog
 
 import (
@@ -33,6 +35,9 @@ type Link struct {
 	stood       time.Time // when a queue was last found standing
 	arrears     float64   // the shortfall
 	overloadEnd time.Time // unless a queue still stands by then
+
+	wait   time.Duration // a moving average of how long the oldest request of a queue has waited when it leaves
+	unread unread
 }
 
 // Overloaded reports whether the link's queues are being kept short.
@@ -48,7 +53,7 @@ func (l *Link) advance(now time.Time, left float64, standing bool) {
 	if standing {
 		l.stood = now
 	}
-	calm := now.Sub(l.stood) > spanLength // on every connection
+	calm := now.Sub(l.stood) > spanLength && l.unread.since.IsZero() // on every connection
 	if calm {
 		l.arrears = max(l.arrears-left/16, 0) // so that chance does not add up
 	}
@@ -79,6 +84,7 @@ type Queue struct {
 	span  span
 	rates [spans]float64 // requests a second, in the latest spans
 	trend Trend          // while it stands
+	lag   lag
 }
 
 // A span is the state of a queue when its current measurement began.
@@ -102,6 +108,7 @@ func (q *Queue) Advance(now time.Time, total uint64) {
 	if n == 0 {
 		return
 	}
+	q.noteWait(now)
 	standing := len(q.joined) > int(n) && now.Sub(q.joined[n]) > q.delay+spanLength/2
 	// During overload a server refuses what has waited too long. That says nothing of how fast it serves.
 	q.span.shed = q.span.shed || q.Link.Overloaded(now) && now.Sub(q.joined[0]) > q.delay+q.gap+2*spanLength

@@ -61,6 +61,8 @@ type conn struct {
 	lacks     atomic.Pointer[[]byte] // the digests of the profiles for which it says that it has no engine; nil if there are none
 	awaits    atomic.Pointer[[]byte] // those of them whose engines are being restarted
 
+	frameWait, commitWait average // how long messages wait for receive, and frames for the replicas
+
 	// capacity is how many open exchanges the gateway can take. Only its first message counts, so that it cannot
 	// claim to be full whenever it likes.
 	capacity int

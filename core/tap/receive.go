@@ -59,13 +59,20 @@ func (m *message) decode(encoded []byte) error {
 // no exchanges until its first message has told the tap the gateway's capacity.
 func (c *conn) receive(ctx context.Context) error {
 	var in message
+	var woke time.Time // when it last had to wait for a message
 	for first, decode := true, rpc.Borrower(in.decode); ; first = false {
 		c.awaited.Store(0)
+		asked := time.Now()
 		if c.stream.RecvMsg(decode) != nil {
 			return errGone
 		}
 		c.awaited.Store(notListening)
-		c.noteState(&in.Message, first)
+		now := time.Now()
+		if first || now.Sub(asked) > batchInterval/4 {
+			woke = now
+		}
+		c.frameWait.add(now.Sub(woke))
+		c.noteState(&in.Message, now, first)
 		if err := c.take(ctx, &in.Message); err != nil {
 			return err
 		}
@@ -73,8 +80,8 @@ func (c *conn) receive(ctx context.Context) error {
 }
 
 // noteState takes in what every message says of the gateway. One that has nothing else is a heartbeat.
-func (c *conn) noteState(msg *linkpb.Message, first bool) {
-	s, now := c.session, time.Now()
+func (c *conn) noteState(msg *linkpb.Message, now time.Time, first bool) {
+	s := c.session
 	heard := now.Sub(s.started)
 	if msg.Stuck { // Like a dead gateway, it then gets no new exchanges. But it keeps those that it has.
 		heard -= deadAfter

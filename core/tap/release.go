@@ -88,6 +88,7 @@ func (c *conn) release(m *commit, err error) {
 	}
 	if err == nil {
 		s.committed(m.retained)
+		c.commitWait.add(time.Since(m.retained))
 	}
 	if s.ticker == nil {
 		s.handOver(m, err)

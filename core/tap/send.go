@@ -39,6 +39,12 @@ type sender struct {
 	head, data []byte
 }
 
+// An average follows some delays, for the gateway to choose the length of its rounds by. One goroutine at a time may add to it.
+type average struct{ atomic.Int64 }
+
+func (a *average) add(d time.Duration) { a.Add((int64(min(d, time.Second)) - a.Load()) / 8) }
+func (a *average) get() time.Duration  { return time.Duration(a.Load()) }
+
 // introduce tells the gateway which connection this is.
 func (c *conn) introduce() {
 	id := link.ConnID{Lane: c.session.id, Conn: c.number}
@@ -115,6 +121,8 @@ func (c *conn) send(now time.Time, withSlice bool) (more bool) {
 	out.msg.Renew, c.renew, c.queued, more = c.renew, 0, 0, c.sliced.bytes > 0
 	c.shedding = s.backlog.Overloaded(now)
 	out.msg.Refusing = c.shedding
+	out.msg.BehindUs = uint32(max(s.backlog.Waited(), c.frameWait.get()).Microseconds())
+	out.msg.CommitUs = uint32(c.commitWait.get().Microseconds())
 	s.mu.Unlock()
 
 	if earliest := now.Add(-2 * batchInterval); out.due.Before(earliest) { // The server's loops may flush together.

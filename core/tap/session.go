@@ -301,7 +301,7 @@ func (c *conn) begin(x *exchange, request *link.Exchange) {
 // pick returns the connection for a new exchange with one of the given profiles, or with any if they are nil. It
 // returns nil if there is none. The caller holds s.mu.
 //
-// A healthy gateway is neither quiet nor refusing. It takes the first that has room and is not slow, or else the least
+// A healthy gateway is neither quiet nor refusing. It takes the first that has room, is not slow and does not lag, or else the least
 // busy. One busy connection has large frames, which is cheaper, because the vaults' and the replicas' costs are per
 // frame. If no gateway is healthy, it falls back on one that is not yet taken for dead, and prefers a
 // quiet one to one that refuses. If none has the profile, it takes one that lacks it, whose refusal says who is to blame.
@@ -320,7 +320,7 @@ func (s *session) pick(profiles []wire.Hash, needs ...wire.Hash) *conn {
 			continue
 		}
 		if quiet < quietAfter && !c.refusing.Load() {
-			if !c.busy(now) && !c.slow && c.sliced.bytes <= maxQueued {
+			if !c.busy(now) && !c.slow && c.sliced.bytes <= maxQueued && (c.sliced.bytes > 0 || !c.backlog.Lags(now)) {
 				return c
 			} else if healthy == nil || !c.busy(now) && (healthy.busy(now) || len(c.open) < len(healthy.open)) {
 				healthy = c

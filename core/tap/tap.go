@@ -350,19 +350,24 @@ func (t *tap) whoseLink(host string) (own, another bool) {
 	return false, slices.ContainsFunc(a.Retirements(), func(r wire.Retirement) bool { return isAt(r.Node) })
 }
 
-// overloaded reports whether the link is over its rate or its gateways are too busy, and if so counts a refusal. The
+// overloaded reports whether the link is over its rate, or the tap or its gateways are too busy, and if so counts a refusal. The
 // server asks before it reads a request's body, so that a surge costs the tap little.
-func (t *tap) overloaded(modest bool, _ time.Duration) bool {
+func (t *tap) overloaded(modest bool, waited time.Duration) bool {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil || s.ticker != nil {
 		return false // Start says that the link is unavailable, or puts its refusal on the schedule.
 	}
-	if !t.withinQuota(time.Now()) || !t.limiter.Allow() {
+	now := time.Now()
+	if !t.withinQuota(now) || !t.limiter.AllowN(now, 1) {
 		t.turnedAway[wire.ByClient].Add(1)
 		return true
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.backlog.RefusesLate(now, waited, modest) {
+		t.shed.Add(1)
+		return true
+	}
 	// For a gateway that offers nothing, admit charges the operator. If it lacks a model, the request may be for another gateway.
 	c := s.pick(nil)
 	return c != nil && c.capacity > 0 && c.lacks.Load() == nil && c.refusal(modest) != nil

@@ -352,7 +352,7 @@ type Counters struct {
 	//   - ByClient: the link was over its quota or its rate limit;
 	//   - ByTap: the tap could not commit or had only just opened its lane, or the audit had stopped the link or the model.
 	TurnedAway [Parties]uint64
-	// Shed counts the other requests that it refused: those that would have waited too long for a gateway. Clients can
+	// Shed counts the other requests that it refused: those that would have waited too long for it or a gateway. Clients can
 	// cause that by a surge, and the operator by being slow, so it is held against nobody and excuses nothing.
 	// What a gateway refuses as overloaded meanwhile is counted here too, and not in Refused.
 	Shed uint64

@@ -254,11 +254,11 @@ func TestMovedCallsWaitForRoomAheadOfNewOnesUnlessTheirClientsLeave(t *testing.T
 			c, x := r.ask(false)
 			clients, all = append(clients, c), append(all, x)
 		}
-		lost, kept := all[0].conn, []exchange{}
+		lost, kept, last := all[0].conn, []exchange{}, all[0]
 		want := map[wire.Salt]*client{}
 		for i, x := range all {
 			if x.conn == lost {
-				want[x.TextSalt] = clients[i]
+				want[x.TextSalt], last = clients[i], x
 			} else {
 				kept = append(kept, x)
 			}
@@ -270,7 +270,6 @@ func TestMovedCallsWaitForRoomAheadOfNewOnesUnlessTheirClientsLeave(t *testing.T
 			t.Fatalf("a new request got %v, %v", resp, err)
 		}
 		resp.Body.Close()
-		last := all[len(want)-1]
 		want[last.TextSalt].hangUp()
 		delete(want, last.TextSalt)
 		time.Sleep(time.Second)

@@ -1,0 +1,80 @@
+package backlog
+
+import "time"
+
+// This file watches the queue in front of all the others: the requests that wait for the tap's own processors.
+//
+// Its length cannot be seen, since clients that lack a free connection keep their requests to themselves. But a server's loop knows
+// how long each request has waited for it. The queue stands while most have waited over tooLate. If it stands for longer than a
+// burst or the link's arrears explain, the link is overloaded, just as if a gateway's queue had grown. Late requests are then refused,
+// which takes a fifth of the time, until the loop has caught up.
+
+const (
+	tooLate = spanLength / 6
+	// A burst may keep the queue standing for so long.
+	unreadPatience = 3 * spanLength
+	// alwaysServed requests a second are never refused for this, and as many again of modest clients. Refusing those would gain
+	// next to nothing. So neither a flood of garbage nor a starved host can close the link.
+	alwaysServed = 250
+)
+
+// unread is a link's state for this file.
+type unread struct {
+	span        time.Time     // when it began
+	all, late   int           // requests in it
+	since       time.Time     // the queue has stood; zero if it does not
+	excused     time.Duration // how much of that time the link was making up arrears
+	waited      time.Duration // a moving average
+	servedUntil [2]time.Time  // for alwaysServed, by whether the client is modest
+}
+
+// Waited returns how long requests have lately waited to be read.
+func (l *Link) Waited() time.Duration { return l.unread.waited }
+
+// RefusesLate notes how long a request has waited to be read, and reports whether to refuse it.
+func (l *Link) RefusesLate(now time.Time, waited time.Duration, modest bool) bool {
+	u := &l.unread
+	if now.Sub(u.span) >= spanLength {
+		l.endUnreadSpan(now)
+	}
+	u.all, u.waited = u.all+1, u.waited+(min(waited, maxWait)-u.waited)/64
+	if waited <= tooLate {
+		return false
+	}
+	u.late++
+	if !l.Overloaded(now) {
+		return false
+	}
+	served := &u.servedUntil[0]
+	if modest {
+		served = &u.servedUntil[1]
+	}
+	if now.Before(*served) {
+		return true
+	}
+	*served = now.Add(max(served.Sub(now), -maxWait) + time.Second/alwaysServed)
+	return false
+}
+
+func (l *Link) endUnreadSpan(now time.Time) {
+	u := &l.unread
+	standing := u.all >= few && 2*u.late > u.all
+	if standing && u.since.IsZero() {
+		u.since = u.span
+	}
+	// Arrears that have reached their limit come from a lasting loss of capacity, and not from a pause.
+	inArrears, lasting := l.arrears > l.usual*spanLength.Seconds(), l.arrears > l.usual*maxPause*15/16
+	excused := u.excused
+	if !lasting {
+		excused = time.Duration(margin * float64(excused))
+	}
+	switch {
+	case !standing:
+		u.since, u.excused = time.Time{}, 0
+	case inArrears && !lasting && !l.Overloaded(now):
+		u.excused = now.Sub(u.since)
+	case l.Overloaded(now) || now.Sub(u.since) >= unreadPatience+excused:
+		l.overloadEnd, l.arrears = now.Add(time.Second), 0
+	}
+	u.span, u.all, u.late = now, 0, 0
+}

@@ -1,0 +1,139 @@
+package backlog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A loopScene is a tap's loop that serves 5,000 requests a second, or refuses five times as many, for ten seconds.
+type loopScene struct {
+	load, later float64       // times its capacity: for the first three seconds, and then
+	pause       time.Duration // after those
+	speed       float64       // its share of a processor from then on, if not all
+	burst       int           // requests that come at once then
+	garbage     time.Duration // that each pass takes besides
+}
+
+type loopOutcome struct {
+	answered, refused int
+	answers, refusals time.Duration // p99
+}
+
+func (s loopScene) run() (o loopOutcome) {
+	const cost, change = 200 * time.Microsecond, 3 * time.Second
+	q, random, origin := Queue{Link: new(Link)}, rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0)
+	var arrivals []time.Duration
+	for at := time.Duration(0); at < 10*time.Second; {
+		load := s.load
+		if at >= change {
+			load, arrivals, s.burst = s.later, append(arrivals, slices.Repeat([]time.Duration{at}, s.burst)...), 0
+		}
+		arrivals = append(arrivals, at)
+		at += time.Duration(random.ExpFloat64() * float64(cost) / load)
+	}
+	var answers, refusals []time.Duration
+	for now, polled := time.Duration(0), time.Duration(0); len(arrivals) > 0; {
+		if now < arrivals[0] {
+			now, polled = arrivals[0], arrivals[0]
+		}
+		if now >= change {
+			now, s.pause = now+s.pause+s.garbage, 0
+		}
+		// Clients have 400 connections, and keep any further requests to themselves.
+		n, _ := slices.BinarySearch(arrivals, now+1)
+		n = min(n, 400)
+		before := polled
+		polled = now
+		for _, came := range arrivals[:n] {
+			work := cost
+			if q.Link.RefusesLate(origin.Add(now), now-before, false) {
+				work, refusals = cost/5, append(refusals, now-came)
+			} else {
+				answers = append(answers, now-came)
+				q.Join(origin.Add(now))
+			}
+			if now >= change && s.speed > 0 {
+				work = time.Duration(float64(work) / s.speed)
+			}
+			now += work
+		}
+		q.Advance(origin.Add(now), uint64(len(answers)))
+		arrivals = arrivals[n:]
+	}
+	p99 := func(d []time.Duration) time.Duration {
+		return slices.Sorted(slices.Values(append(d, 0)))[len(d)*99/100]
+	}
+	return loopOutcome{len(answers), len(refusals), p99(answers), p99(refusals)}
+}
+
+func TestALoopThatIsOverloadedRefusesAndStaysBusy(t *testing.T) {
+	for _, before := range []float64{0.01, 0.5, 0.9} {
+		for _, load := range []float64{1.2, 2, 3} {
+			s := loopScene{load: before, later: load}
+			possible := 5000 * (3*before + 7*(5-load)/4)
+			o := s.run()
+			if o.answers > 250*time.Millisecond || float64(o.answered) < 0.85*possible {
+				t.Errorf("%+v gave %+v, of %.0f possible", s, o, possible)
+			}
+		}
+	}
+}
+
+func TestALoopRefusesNothingForAPauseOrABurst(t *testing.T) {
+	for _, load := range []float64{0.05, 0.4, 0.75} {
+		for _, s := range []loopScene{{pause: 300 * time.Millisecond}, {pause: time.Second}, {burst: int(600 * (1 - load))}} {
+			s.load, s.later = load, load
+			if o := s.run(); o.refused > 0 {
+				t.Errorf("%+v gave %+v", s, o)
+			}
+		}
+	}
+}
+
+func TestALoopThatStaysSlowIsOverloaded(t *testing.T) {
+	if o := (loopScene{load: 0.75, later: 0.75, speed: 0.4}).run(); o.refused == 0 || o.answers > 2*time.Second {
+		t.Errorf("got %+v", o)
+	}
+}
+
+func TestGarbageCannotHaveEveryRequestRefused(t *testing.T) {
+	if o := (loopScene{load: 0.04, later: 0.04, garbage: 40 * time.Millisecond}).run(); o.refused > 0 {
+		t.Errorf("at 200 requests a second, got %+v", o)
+	}
+	if o := (loopScene{load: 0.01, later: 0.4, garbage: 40 * time.Millisecond}).run(); o.answered < 7*alwaysServed {
+		t.Errorf("at 2,000 a second, got %+v", o)
+	}
+}
+
+// The first of two servers stands still for nine tenths of the time, from the second second to the twelfth.
+func TestASickServerIsAvoidedUntilItIsWell(t *testing.T) {
+	link := new(Link)
+	queues, joined := [2]Queue{{Link: link}, {Link: link}}, [2][]int{}
+	var got [3][2]int // before, during and long after
+	for ms := range 30_000 {
+		now, sick := time.UnixMilli(int64(ms)), 2000 <= ms && ms < 12_000
+		if ms%5 == 0 {
+			to := 0
+			if queues[0].Lags(now) {
+				to = 1
+			}
+			queues[to].Join(now)
+			joined[to] = append(joined[to], ms)
+			if ms < 12_000 {
+				got[min(ms/2000, 1)][to]++
+			} else if ms > 21_000 {
+				got[2][to]++
+			}
+		}
+		for i := range queues {
+			if begun, _ := slices.BinarySearch(joined[i], ms-2); ms%4 == 0 && (i == 1 || !sick || ms%100 >= 90) {
+				queues[i].Advance(now, uint64(begun))
+			}
+		}
+	}
+	if got[0][1] > 0 || got[1][0] > 18 || got[2][1] > 0 {
+		t.Errorf("the servers got %v", got)
+	}
+}
