@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/squeeze"
 )
 
 // A Cache holds what openings have lately read. In a short epoch nearly every segment of a connection is needed by
@@ -101,6 +102,8 @@ func (c *Cache) decompress(compressed []byte) (plain []byte, err error) {
 			c.decoder = must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize)))
 		}
 		c.scratch, err = c.decoder.DecodeAll(append(compressed, lastBlock...), c.scratch)
+	} else if squeeze.Begins(compressed) {
+		c.scratch, err = squeeze.Decode(c.scratch, compressed)
 	} else {
 		c.scratch, err = inflate(c.scratch, compressed)
 	}

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/zstd"
 )
 
 func TestASegmentCanBeReadUpToAnyBlockWhicheverWayItWasCompressed(t *testing.T) {
@@ -20,9 +23,9 @@ func TestASegmentCanBeReadUpToAnyBlockWhicheverWayItWasCompressed(t *testing.T) 
 			for i, block := range slices.Concat(blocks[first:], blocks[:first]) {
 				want.Write(block)
 				_, _ = encoder.Write(block)
-				if i == 2 {
+				if z, thorough := encoder.(*zstd.Encoder); thorough && i == 2 {
 					want.Write(block)
-					compressApart(encoder, &compressed, block)
+					compressApart(z, &compressed, block)
 				}
 				_ = encoder.Flush()
 				got, err := new(Cache).decompress(bytes.Clone(compressed.Bytes()))
@@ -32,6 +35,24 @@ func TestASegmentCanBeReadUpToAnyBlockWhicheverWayItWasCompressed(t *testing.T) 
 			}
 			if _, err := new(Cache).decompress(compressed.Bytes()[:compressed.Len()-20]); err == nil {
 				t.Errorf("%s, from block %d: a segment that ends inside a block was read", name, first)
+			}
+		}
+	}
+}
+
+// Busy gateways wrote such segments until data format 5.
+func TestASegmentInDeflateStillOpens(t *testing.T) {
+	noise := make([]byte, 100<<10)
+	rand.Read(noise)
+	blocks := [][]byte{noise, {0xff}, []byte("\x28\xb5\x2f\xfd"), bytes.Repeat([]byte("some words "), 20_000), noise[:300]}
+	for first := range blocks {
+		var compressed bytes.Buffer
+		var want []byte
+		for _, block := range slices.Concat(blocks[first:], blocks[:first]) {
+			_ = flate.StatelessDeflate(&compressed, block, false, want[max(0, len(want)-8<<10):])
+			want = append(want, block...)
+			if got, err := new(Cache).decompress(bytes.Clone(compressed.Bytes())); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("from block %d: got %d bytes, want %d: %v", first, len(got), len(want), err)
 			}
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
@@ -152,8 +154,8 @@ func (s *segment) frame(f *columns) {
 		if len(column) >= ownTablesSize && i > 0 {
 			s.flushEncoder()
 		}
-		if i == hashesColumn && len(column) >= 2*apartSize {
-			s.fieldApart(column)
+		if z, thorough := s.encoder.(*zstd.Encoder); thorough && i == hashesColumn && len(column) >= 2*apartSize {
+			s.fieldApart(z, column)
 		} else {
 			s.field(column)
 		}
@@ -162,9 +164,9 @@ func (s *segment) frame(f *columns) {
 
 // fieldApart is field for the thousands of transcripts with which a segment of slow answers begins. Every answer on the
 // link waits for them, and they have little in common, so they are compressed on several threads.
-func (s *segment) fieldApart(b []byte) {
+func (s *segment) fieldApart(z *zstd.Encoder, b []byte) {
 	s.write(binary.AppendUvarint(s.length[:0], uint64(len(b))))
-	compressApart(s.encoder, &s.block, b)
+	compressApart(z, &s.block, b)
 	s.size += len(b)
 }
 
