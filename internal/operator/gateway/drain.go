@@ -16,7 +16,7 @@ import (
 func (g *gateway) drain(cause error) {
 	g.stopping.Store(true)
 	began := time.Now()
-	idle := func() bool { return g.running.Load()+g.retaining.Load() == 0 }
+	idle := func() bool { return g.running.Load()+g.retaining() == 0 }
 	if awaitQuiet(began.Add(min(g.self.Drain, node.QuickDrain)), idle) || errors.Is(cause, node.ErrInterrupted) {
 		return
 	}

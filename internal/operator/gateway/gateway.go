@@ -1,5 +1,5 @@
 // Package gateway is the operator's end of a link. It runs each exchange on an engine, which is the model behind
-// [inference.Engine]. It gathers the engine's output into frames, and sends a frame to the tap only once the vaults have
+// [inference.Engine]. It gathers the engine's output into frames, and lets the tap commit one only once the vaults have
 // confirmed it, which means that a quorum of them has it on disk. So whatever a tap commits, the operator can later
 // reveal.
 //
@@ -80,12 +80,12 @@ type gateway struct {
 	// encoded, and the second when the vaults have confirmed it.
 	observeEncoded, observeRetained func(flushed time.Time)
 
-	congestion congestion
+	rounds    rounds
+	framesDue chan struct{} // has a value when a connection may have a frame to flush
 
-	stopping  atomic.Bool
-	conns     sync.Map     // its keys are each open *conn
-	running   atomic.Int64 // clients' exchanges that have not had their last piece
-	retaining atomic.Int64 // frames that have been flushed, and not yet sent to a tap, and holds
+	stopping atomic.Bool
+	conns    sync.Map     // its keys are each open *conn
+	running  atomic.Int64 // clients' exchanges that have not had their last piece
 }
 
 // Run serves taps until ctx ends, and then gives open exchanges up to self.Drain to finish. Each tap keeps at most
@@ -101,14 +101,16 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	defer func() { stop(); remembering.Wait() }()
 	remembering.Go(func() { client.Remember(serving) })
 	g := &gateway{self: self, engines: engines, capacity: uint32(capacity), retention: client, started: time.Now()}
-	g.line.crowded = engines.Crowded
+	g.line.crowded, g.framesDue = engines.Crowded, make(chan struct{}, 1)
 	g.observeEncoded = self.Stage("gateway_encode", "From flushing a frame to sending its shards and hashing its pieces.")
 	g.observeRetained = self.Stage("gateway_retain", "From flushing a frame to its confirmation by the vaults.")
 	self.SetReady(g.readyForTaps)
 	self.SetDetails(node.Details{Answer: g.answer})
 	self.Gauge("gateway_running_exchanges", "Exchanges in the engine.", func() float64 { return float64(g.running.Load()) })
 	self.Gauge("gateway_retaining_frames", "Frames and large requests waiting for the vaults.",
-		func() float64 { return float64(g.retaining.Load()) })
+		func() float64 { return float64(g.retaining()) })
+
+	go g.flushRounds(serving)
 
 	defer context.AfterFunc(ctx, func() { g.drain(context.Cause(ctx)); stop() })()
 	srv := self.RPC.Server(rpc.Access{
@@ -123,6 +125,18 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	vaultpb.RegisterGatewayServer(srv, client.Peers())
 	linkpb.RegisterLinkServer(srv, g)
 	return self.RPC.Serve(serving, srv)
+}
+
+// retaining returns how many frames, large requests and renewals are waiting for the vaults.
+func (g *gateway) retaining() (n int64) {
+	for key := range g.conns.Range {
+		c := key.(*conn)
+		frames, _ := c.outbox.waiting()
+		c.mu.Lock()
+		n += int64(frames + len(c.holds))
+		c.mu.Unlock()
+	}
+	return n
 }
 
 // answer answers the questions of "tapseal status" and "tapseal keys retention".
@@ -174,8 +188,7 @@ func (g *gateway) Connect(stream linkpb.Link_ConnectServer) error {
 	ctx, fail := context.WithCancelCause(stream.Context())
 	defer fail(nil)
 	go func() { fail(c.receive(ctx)) }() // Recv blocks until this handler returns, so the handler cannot wait for it.
-	go func() { fail(c.send(ctx)) }()
-	c.flushFrames(ctx)
+	fail(c.send(ctx))
 	g.self.Log.Info("connection ended", "lane", id.Lane, "conn", id.Conn, "why", context.Cause(ctx))
 	return status.Error(codes.Unavailable, "the connection ended")
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -20,19 +19,16 @@ type hold struct {
 
 // holdUntil holds an exchange until a write has its outcome. If that is a failure, and refuse is set, the exchange is
 // refused, and its output so far is dropped.
-func (c *conn) holdUntil(ctx context.Context, number uint64, write *retention.Confirmation, refuse bool) {
+func (c *conn) holdUntil(number uint64, write *retention.Confirmation, refuse bool) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	h := c.holds[number]
 	if h == nil {
 		h = &hold{exchange: c.open[number]}
 		c.holds[number] = h
 	}
 	h.writes++
-	c.retaining.Add(1) // so that a gateway which drains waits for it
-	go func() {
-		defer c.retaining.Add(-1)
-		err := write.Wait(ctx)
+	c.mu.Unlock()
+	write.OnDone(func(err error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		h.writes--
@@ -45,7 +41,7 @@ func (c *conn) holdUntil(ctx context.Context, number uint64, write *retention.Co
 		if h.exchange == nil || c.pieceOf(number, h.exchange) != nil {
 			c.markDue()
 		}
-	}()
+	})
 }
 
 // refuse ends an exchange that has been in no frame, as if it had had no output. The caller holds c.mu.
@@ -83,7 +79,7 @@ func (c *conn) putBackHeld(pieces []link.Piece) []link.Piece {
 			h.pieceIndex = len(c.next)
 		}
 		p.Text, p.Metadata = c.arena.adopt(p.Text), c.arena.adopt(p.Metadata)
-		c.next = append(c.next, p)
+		c.next, c.size = append(c.next, p), c.size+len(p.Text)+len(p.Metadata)
 		return true
 	})
 }

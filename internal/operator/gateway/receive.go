@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
@@ -57,6 +58,7 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 		return err
 	}
 	c.shedding.Store(msg.Refusing)
+	c.lag.note(msg)
 	for _, x := range batch.Start {
 		if x.Number <= c.last {
 			return errors.New("the tap repeated an exchange number")
@@ -82,8 +84,9 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 	if msg.Renew > 0 {
 		c.padded.Store(&batch.Padded)
 		c.renew.Store(msg.Renew)
-		c.markDue()
+		sleep.Wake(c.framesDue)
 	}
+	c.writer.CompressRequests()
 	return nil
 }
 
@@ -112,7 +115,7 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 	c.mu.Unlock()
 
 	if c.writer.Doubts(x) {
-		c.startUnretained(ctx, x, e)
+		c.startUnretained(x, e)
 		return
 	}
 	switch retained := c.writer.Request(x); {
@@ -122,7 +125,7 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 			shed:  func() { c.shed(x, e) },
 		})
 	case retained.Pending():
-		c.holdUntil(ctx, x.Number, retained, true)
+		c.holdUntil(x.Number, retained, true)
 		go c.start(x, e, nil) // The engine's adapter may take long over a large prompt.
 	default:
 		go c.start(x, e, retained.Wait(ctx))
@@ -130,9 +133,9 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 }
 
 // startUnretained starts a request that will probably get no output, and retains it only if it does.
-func (c *conn) startUnretained(ctx context.Context, x *link.Exchange, e *exchange) {
+func (c *conn) startUnretained(x *link.Exchange, e *exchange) {
 	retain, err := c.writer.RequestLater(x)
-	e.beforeOutput = func() { c.holdUntil(ctx, x.Number, retain(), true) }
+	e.beforeOutput = func() { c.holdUntil(x.Number, retain(), true) }
 	if err != nil || len(x.Prompt) > link.SliceSize {
 		go c.start(x, e, err)
 		return

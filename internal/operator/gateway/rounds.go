@@ -2,51 +2,137 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/proto/linkpb"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
-// Time is divided into rounds, and each connection flushes at most once in a round. A connection that has not yet done
-// so flushes at once. So busy connections all flush as a round begins, and their shards share messages and fsyncs at the vaults.
+// Time is divided into rounds, and a gateway flushes at most once in each. Whatever its size, a frame costs the cluster about
+// as much as three requests do. So a short round saves time and a long one saves processors. Rounds are short unless:
 //
-// Whatever its size, a frame costs the cluster about as much as three requests do. Most of that falls on the vaults and
-// the replicas, which all links share. So rounds are short in an accord with at most fewLinks links, and long with more
-// than manyLinks. In between they are short until the gateway has manyOpen exchanges. It then has either a backlog, or
-// slow streams whose clients would not notice, and whose smaller frames would take more space in the vaults.
+//  1. Something is behind. A round is then at least as long as the queue: the time beyond the quickest that frames wait for the
+//     vaults, the tap or the replicas. Those that are only distant are no reason to wait longer. A tap and its commits
+//     lengthen only its own link's rounds.
+//  2. The gateway's host is short of processor time, and wakes it late.
+//  3. Several links are busy, and the vaults are so near that the time can be spared.
 //
-// Distant vaults are no reason to wait longer, and slow ones are left to maxRetaining. But beyond mostLinks links, frames
-// alone can swamp the vaults and replicas. Rounds then grow with the time that frames spend in queues. See
-// journal/growth.md, journal/rounds.md and journal/intake.md.
+// Beyond mostLinks links, frames alone can swamp the vaults and replicas. Rounds are then never short, and grow further and
+// sooner.
+//
+// A short round's flush comes as soon as a frame is due. A long one's waits for the round's start, at which other links
+// and other gateways flush too. See journal/rounds-by-load.md.
 const (
 	shortRound = 4 * time.Millisecond
 	longRound  = 2 * shortRound
-	fewLinks   = 4
-	manyLinks  = 12
 	mostLinks  = 64
-	manyOpen   = 256
-
-	// crowdedRounds is how many rounds stay long after that. A gateway near its limit has a backlog only in bursts.
-	crowdedRounds = 128
+	// fewLinks is the most busy links for which the third rule does not apply.
+	fewLinks = 2
+	// settling is how long a round keeps its length after it was last needed, and how long a tap's report counts.
+	settling = sleep.AfterFailure
 )
 
-// rounds chooses the length of one connection's rounds.
+// rounds is what a gateway chooses the length of its rounds by. All but vaults belongs to its loop.
 type rounds struct {
-	links int
-	long  int // how many of crowdedRounds are left
+	vaults    congestion
+	lateness  time.Duration // a moving average of how late the loop wakes
+	busyLinks int
+	length    roundLength
+	accord    *wire.Accord // the one whose links were counted
+	links     int
 }
 
-// next returns the length of the next round, for a gateway that has that many open exchanges.
-func (r *rounds) next(open int64) time.Duration {
-	r.long = max(0, r.long-1)
-	if open >= manyOpen {
-		r.long = crowdedRounds
-	}
-	if r.links > manyLinks || r.links > fewLinks && r.long > 0 {
-		return longRound
-	}
-	return shortRound
+// A round is what the flushes of one moment go by.
+type round struct {
+	start   time.Time
+	length  time.Duration // for the whole gateway
+	least   time.Duration // for each link, under a release schedule
+	links   int           // in the accord
+	thrifty bool          // it is long only by the third rule
 }
 
-// congestion follows how long a gateway's frames wait for the vaults. It is safe for concurrent use.
+// awaitRound returns once the gateway may flush. atNextStart says that it has looked in this round already.
+func (g *gateway) awaitRound(atNextStart bool) round {
+	rs, a, now := &g.rounds, g.self.Accord(), time.Now()
+	if a != rs.accord {
+		rs.accord, rs.links = a, len(a.Directory().StayingNames(wire.Tap))
+	}
+	r := rs.choose(now)
+	r.least = shortRound * time.Duration(link.FrameWeight(a.Limits().Schedule))
+	step := r.length
+	if r.least > shortRound { // A link's rounds then begin at other times than the gateway's.
+		step = shortRound
+	}
+	if atNextStart || step > shortRound {
+		at := nextRound(now, step)
+		sleep.Precisely(at.Sub(now))
+		late := max(time.Since(at), 0)
+		r.start = at.Add(late)
+		rs.lateness = smoothed(rs.lateness, late)
+	}
+	return r
+}
+
+// choose returns the round in which the gateway is.
+func (rs *rounds) choose(now time.Time) round {
+	r := round{start: now, length: shortRound, links: rs.links}
+	if rs.links > mostLinks || rs.lateness > shortRound/4 {
+		r.length = longRound
+	}
+	quickest, excess := rs.vaults.read()
+	r.length = rs.length.next(now, r.lengthFor(excess))
+	if r.length == shortRound && rs.busyLinks > fewLinks && quickest < shortRound/2 {
+		r.length, r.thrifty = longRound, true
+	}
+	return r
+}
+
+// lengthFor doubles the round's length until it is as long as a queue, or as long as an accord with so many links may need.
+func (r round) lengthFor(queue time.Duration) time.Duration {
+	length, most := r.length, 2*longRound
+	if r.links > mostLinks {
+		queue, most = 4*queue, longRound*time.Duration(r.links*r.links)/(mostLinks*mostLinks)
+	}
+	for length < min(queue, most) {
+		length *= 2
+	}
+	return length
+}
+
+// sendsEarly reports whether a frame should go to the tap before it is confirmed. That costs both ends a wake-up, and the
+// tap a copy of each answer's state. It saves the time in which the tap hashes the frame.
+func (r round) sendsEarly(pieces, size int) bool {
+	weight := size + pieceWeight*pieces
+	return sendEarly && (weight > 512<<10 || weight > 2*largeFlush && !r.thrifty)
+}
+
+const sendEarly = false
+
+// A roundLength grows at once, and shrinks by half after each settling time in which it was longer than needed.
+type roundLength struct {
+	length time.Duration
+	until  time.Time
+}
+
+func (l *roundLength) next(now time.Time, needed time.Duration) time.Duration {
+	for l.length > needed && now.After(l.until) {
+		l.length, l.until = l.length/2, l.until.Add(settling)
+	}
+	if needed >= l.length {
+		l.length, l.until = needed, now.Add(settling)
+	}
+	return l.length
+}
+
+// smoothed adds a sample to a moving average. One stall moves it little, since that is over before a longer round could help.
+func smoothed(average, sample time.Duration) time.Duration {
+	return average + (min(sample, 2*average+shortRound)-average)/16
+}
+
+// congestion follows how long frames wait for something. It is safe for concurrent use.
 type congestion struct {
 	mu       sync.Mutex
 	quickest time.Duration // of the recent waits
@@ -56,21 +142,41 @@ type congestion struct {
 func (c *congestion) note(wait time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.quickest += c.quickest >> 14 // so that it follows vaults which have moved further off
+	c.quickest += c.quickest >> 14 // so that it follows nodes which have moved further off
 	if c.quickest == 0 || wait < c.quickest {
-		c.quickest = wait
+		c.quickest = max(wait, 1)
 	}
-	c.excess += (wait - c.quickest - c.excess) / 16
+	c.excess = smoothed(c.excess, wait-c.quickest)
 }
 
-// stretch doubles a round until it is four times the excess, or as long as an accord with so many links may need.
-func (c *congestion) stretch(round time.Duration, links int) time.Duration {
+func (c *congestion) read() (quickest, excess time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for round < 4*c.excess && round*mostLinks*mostLinks < longRound*time.Duration(links*links) && links > mostLinks {
-		round *= 2
+	return c.quickest, c.excess
+}
+
+// tapLag is what a tap has said of its own queue, and of the replicas'. It is safe for concurrent use.
+type tapLag struct {
+	commits congestion
+	behind  atomic.Int64
+	heard   atomic.Int64 // when, in nanoseconds since 1970
+}
+
+func (l *tapLag) note(m *linkpb.Message) {
+	l.behind.Store(int64(m.BehindUs) * int64(time.Microsecond))
+	l.heard.Store(time.Now().UnixNano())
+	if m.CommitUs > 0 {
+		l.commits.note(time.Duration(m.CommitUs) * time.Microsecond)
 	}
-	return round
+}
+
+// excess returns the longer of the two queues.
+func (l *tapLag) excess(now time.Time) time.Duration {
+	if now.Sub(time.Unix(0, l.heard.Load())) > settling {
+		return 0
+	}
+	_, commits := l.commits.read()
+	return max(commits, time.Duration(l.behind.Load()))
 }
 
 // nextRound returns the start of the first round after t. Rounds are aligned to the wall clock, so that the frames of

@@ -15,6 +15,8 @@ type Confirmation struct {
 	resolved bool  // the write's own outcome is known, though earlier ones may not be; guarded by sequence.mu
 	err      error // the first failure
 
+	then []func(error) // see OnDone; guarded by sequence.mu
+
 	// extent is what the write's success shows. Its Needed is set only for a block of frames or requests.
 	extent shard.Extent
 }
@@ -43,10 +45,30 @@ func (c *Confirmation) Wait(ctx context.Context) error {
 	}
 }
 
+// OnDone has f called with the result of Wait, once there is one, or at once if there is. It runs on the goroutine that
+// reads the vaults' answers, so it must not block.
+func (c *Confirmation) OnDone(f func(error)) {
+	c.sequence.mu.Lock()
+	pending := c.Pending()
+	if pending {
+		c.then = append(c.then, f)
+	}
+	c.sequence.mu.Unlock()
+	if !pending {
+		f(c.err)
+	}
+}
+
+// NewConfirmation returns one that depends on no other, and the function that gives it its outcome.
+func NewConfirmation() (_ *Confirmation, resolve func(error)) {
+	c := new(sequence).add()
+	return c, c.resolve
+}
+
 // resolvedWith returns a confirmation that is already done, with the given outcome.
 func resolvedWith(err error) *Confirmation {
-	c := new(sequence).add()
-	c.resolve(err)
+	c, resolve := NewConfirmation()
+	resolve(err)
 	return c
 }
 
@@ -77,16 +99,23 @@ func (s *sequence) addBlock(needed uint64) *Confirmation {
 
 // after makes every confirmation that is added from now on depend on other, which belongs to another sequence.
 func (s *sequence) after(other *Confirmation) {
-	c := s.add()
-	go func() {
-		<-other.done
-		c.resolve(other.err)
-	}()
+	other.OnDone(s.add().resolve)
 }
 
 // resolve records the write's own outcome, and completes every confirmation that no longer waits for an earlier
 // one.
 func (c *Confirmation) resolve(err error) {
+	var few [4]*Confirmation
+	for _, done := range c.complete(err, few[:0]) {
+		for _, f := range done.then {
+			f(done.err)
+		}
+		done.then = nil
+	}
+}
+
+// complete is the part of resolve that needs the lock. It appends the confirmations that it completes.
+func (c *Confirmation) complete(err error, completed []*Confirmation) []*Confirmation {
 	s := c.sequence
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -102,5 +131,7 @@ func (c *Confirmation) resolve(err error) {
 			s.extents.add(first.extent)
 		}
 		close(first.done)
+		completed = append(completed, first)
 	}
+	return completed
 }

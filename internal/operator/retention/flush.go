@@ -12,7 +12,7 @@ import (
 
 // flushing is a [Client]'s state for that.
 type flushing struct {
-	encoding   atomic.Int32 // how many frames are being encoded; see beginFrame
+	encoding   atomic.Int32 // how many goroutines are encoding frames; see Gather
 	frameReady atomic.Bool  // some frame is waiting for those
 	flushTimer *time.Timer  // ends that wait
 	timerMade  sync.Once
@@ -21,12 +21,11 @@ type flushing struct {
 	largeSent atomic.Pointer[time.Time] // when flushLarge last sent shards
 }
 
-// beginFrame notes that a frame is being encoded, and returns the function to call when its shards are queued.
+// Gather notes that some frames are about to be encoded, and returns the function to call when their shards are queued.
 //
-// A gateway's busy connections all pass in their frames at the same moment. The shards are sent when the last of
-// those frames is ready, so that each vault gets one message and needs one fsync. A frame waits at most a millisecond
-// for a slower one.
-func (c *Client) beginFrame() (end func()) {
+// Large frames are encoded on goroutines of their own. The shards are sent when the last of those is ready, so that each
+// vault gets one message and needs one fsync. A frame waits at most a millisecond for a slower one.
+func (c *Client) Gather() (end func()) {
 	c.timerMade.Do(func() { c.flushTimer = time.AfterFunc(0, c.flushFrames) })
 	c.encoding.Add(1)
 	return func() {

@@ -71,9 +71,6 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 		failure = cmp.Or(failure, write.err)
 	}
 	w.renewing = nil
-	for _, queued := range w.compressing {
-		<-queued
-	}
 	conf := w.sequence.add()
 	conf.resolve(failure)
 	w.client.Flush() // Earlier blocks of requests may be waiting for a frame.

@@ -68,11 +68,10 @@ type Writer struct {
 	requestsMu    sync.Mutex
 	requests      *requestSegment // nil between segments
 	requestLimits limitChooser
-	requestBlock  uint64            // the number of the block of requests that is being filled
-	requested     uint64            // above the number of every ordinary request so far
-	bulkBlock     uint64            // the first block of the next large request
-	arrived       []*exchange       // exchanges that have begun since the last frame, which will move them to open
-	compressing   []<-chan struct{} // for each block of requests flushed since the last frame, closed once it is queued
+	requestBlock  uint64      // the number of the block of requests that is being filled
+	requested     uint64      // above the number of every ordinary request so far
+	bulkBlock     uint64      // the first block of the next large request
+	arrived       []*exchange // exchanges that have begun since the last frame, which will move them to open
 
 	// framesMu guards the fields of this group, and the exchanges in open.
 	framesMu    sync.Mutex
@@ -215,10 +214,9 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 
 	if w.requests == nil {
 		name, limit := w.segmentName(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())
-		w.requests = newRequestSegment(w.client.beginSegmentAt(w.client.placeFrom(int(first)), name, limit))
-		w.requests.first = first
+		w.requests = &requestSegment{segment: w.client.beginSegmentAt(w.client.placeFrom(int(first)), name, limit), first: first}
 	}
-	x.at, x.requestSegment = origin{Kind: shard.Requests, Block: w.requestBlock}, w.requests.start
+	x.at, x.requestSegment = origin{Kind: shard.Requests, Block: w.requestBlock}, w.requests.header.Segment.Start
 	w.requests.add(request)
 	w.requested = max(w.requested, request.Number+1)
 	if w.requests.full() {
@@ -285,29 +283,21 @@ func (w *Writer) segmentName(kind shard.Kind, start uint64) shard.Segment {
 	return shard.Segment{Stream: shard.Stream{Conn: w.conn, Kind: kind}, Start: start}
 }
 
-// flushRequests ends the current block of requests, unless it is empty. The caller holds requestsMu.
-func (w *Writer) flushRequests() {
-	if w.requests.pending {
-		w.compressing = append(w.compressing, w.requests.flushBlock(w.sequence.addBlock(w.requested)))
-		w.requestBlock++
-	}
-}
-
-// endRequests ends the current segment of requests. The caller holds requestsMu.
-func (w *Writer) endRequests() {
-	w.flushRequests()
-	w.requests.end(w.requested)
-	w.requests = nil
-}
-
 // Frame retains a frame. The caller may reuse the frame's memory once Frame returns. The result succeeds once the
 // vaults have confirmed the frame, all earlier frames and their requests.
 //
 // A frame that only ends exchanges which had no output can never be drawn. It is not stored, and is confirmed at
 // once, so that a gateway can refuse requests even while it has no vaults.
 func (w *Writer) Frame(f *link.Frame) *Confirmation {
+	defer w.EndFrame(f)
+	defer w.client.Gather()()
+	return w.BeginFrame(f)
+}
+
+// BeginFrame is the part of [Writer.Frame] that the vaults wait for, for a caller that sends several writers' shards
+// together (see [Client.Gather]). It leaves the writer locked against other frames, until the caller passes f to EndFrame.
+func (w *Writer) BeginFrame(f *link.Frame) *Confirmation {
 	w.framesMu.Lock()
-	defer w.framesMu.Unlock()
 	if w.isClosed() {
 		return resolvedWith(errClosed)
 	}
@@ -325,10 +315,6 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		return resolvedWith(nil)
 	}
 
-	defer w.writeCopies() // only later segments need them, so they wait until the shards have been sent
-	defer w.keepPieces(f) // likewise
-	endFrame := w.client.beginFrame()
-	defer endFrame()
 	bound := w.bound.Load()
 	if s := w.frames; s != nil {
 		skippedFrame := f.Number != s.header.Block // A segment's blocks must be consecutive.
@@ -346,7 +332,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		conf.resolve(err)
 		return conf
 	}
-	conf, requests := w.sequenceFrame(requestBlocks)
+	conf := w.sequenceFrame(requestBlocks)
 	if w.frames == nil {
 		p := w.client.placeFrom(int(w.first.Load()))
 		w.frames = w.client.beginSegmentAt(p, w.segmentName(shard.Frames, start), w.frameLimits.next(bound))
@@ -356,10 +342,14 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	w.frames.flushBlock(conf)
 	w.lastFrame.Store(conf)
 	w.streaming.Store(len(w.open) > 0)
-	for _, queued := range requests {
-		<-queued
-	}
 	return conf
+}
+
+// EndFrame does what only later frames need, and so can wait until the frame's shards have been sent.
+func (w *Writer) EndFrame(f *link.Frame) {
+	defer w.framesMu.Unlock()
+	w.keepPieces(f)
+	w.writeCopies()
 }
 
 // admitArrived moves the exchanges that have begun since the last frame to open. The caller holds framesMu.
@@ -503,12 +493,11 @@ func (w *Writer) saveTranscript(x *exchange) []byte {
 }
 
 // sequenceFrame adds a frame's confirmation to the sequence, after flushing the current block of requests if the
-// frame needs it. It also returns channels that are closed once the earlier blocks of requests are queued.
+// frame needs it.
 //
-// All this happens under one hold of requestsMu. Otherwise a block of requests could enter the sequence before the
-// frame without being waited for. Its shards would not be sent with the frame's, and the frame's confirmation would
-// have to wait until the gateway next sends shards.
-func (w *Writer) sequenceFrame(requestBlocks uint64) (conf *Confirmation, requests []<-chan struct{}) {
+// A block of requests enters the sequence, and has its shards queued, under one hold of requestsMu. So the shards of every block
+// before the frame are sent with the frame's at the latest.
+func (w *Writer) sequenceFrame(requestBlocks uint64) *Confirmation {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
 	if requestBlocks > w.requestBlock {
@@ -517,8 +506,7 @@ func (w *Writer) sequenceFrame(requestBlocks uint64) (conf *Confirmation, reques
 			w.endRequests()
 		}
 	}
-	requests, w.compressing = w.compressing, nil
-	return w.sequence.addBlock(w.framed), requests
+	return w.sequence.addBlock(w.framed)
 }
 
 func (w *Writer) endFrames() {

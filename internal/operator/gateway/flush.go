@@ -1,0 +1,296 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
+)
+
+// One loop flushes all of a gateway's connections, once in a round (see rounds.go). So it wakes once, and each vault gets
+// one message, however many links there are.
+
+const (
+	// To flush a frame is to stop adding pieces to it, and pass it to the vaults. A frame with fewer than smallFrame
+	// pieces, none of which begins or ends an answer, waits up to smallFrameDelay for more. Without this, a quiet
+	// link at a real model's pace would make frames of a few tokens each, and their overhead would take more space in
+	// the vaults than the text does.
+	smallFrame      = 96
+	smallFrameDelay = 10 * time.Millisecond
+
+	// maxRetaining is how many frames of a connection may wait for the vaults at once. The frames of one flush count
+	// as one. While that many are waiting, the next frame keeps growing.
+	maxRetaining = 3
+
+	// maxFrame is the size in bytes at which a frame is full. If one flush has more than that, the remaining pieces
+	// go in further frames.
+	maxFrame = 16 << 20
+
+	// maxPieces likewise limits a frame's pieces. The opening of a sample by byte has a Merkle leaf for each of them.
+	maxPieces = 2048
+
+	// A flush of more than largeFlush bytes takes several times as long as waking a thread. It gets a goroutine of its own, so
+	// that other links do not wait for it. A piece is about as much work as pieceWeight bytes.
+	largeFlush  = 8 << 10
+	pieceWeight = 128
+
+	// renewalRetry is the time between the steps of a renewal (see [retention.Writer.Renew]).
+	renewalRetry = 250 * time.Millisecond
+)
+
+// A flusher is a connection's state between flushes. It belongs to the gateway's loop, except while aside is set.
+type flusher struct {
+	aside atomic.Bool // a goroutine of its own is flushing the connection
+
+	frames       uint64 // the number of the latest
+	flushed      time.Time
+	notBefore    time.Time
+	length       roundLength
+	triedRenewal time.Time
+
+	// These are of the flush that is under way. The conn gets the memory back at the next one.
+	taken   []link.Piece
+	arena   arena
+	sorter  pieceSorter
+	last    link.Frame // the writer has begun it, unless it has no pieces
+	pending []pendingFrame
+}
+
+// flushRounds flushes the connections until ctx ends.
+func (g *gateway) flushRounds(ctx context.Context) {
+	var due []*conn
+	small := time.NewTimer(smallFrameDelay)
+	defer small.Stop()
+	for waiting := false; ctx.Err() == nil; {
+		if !waiting {
+			select {
+			case <-g.framesDue:
+			case <-small.C:
+			case <-ctx.Done():
+			}
+		}
+		r := g.awaitRound(waiting)
+		var smallDue time.Time
+		due, waiting, smallDue = g.findDue(due[:0], &r)
+		g.flush(due, r)
+		clear(due)
+		if waiting || smallDue.IsZero() {
+			small.Stop()
+		} else {
+			small.Reset(time.Until(smallDue))
+		}
+	}
+}
+
+// findDue appends the connections to flush now. again says that the loop must look at the next round too, whatever
+// happens. Otherwise smallDue is when it must, or zero.
+func (g *gateway) findDue(due []*conn, r *round) (_ []*conn, again bool, smallDue time.Time) {
+	select {
+	case <-g.framesDue: // This is the look that it asks for.
+	default:
+	}
+	busy := 0
+	for key := range g.conns.Range {
+		c := key.(*conn)
+		f := &c.flusher
+		if f.aside.Load() {
+			again, busy = true, busy+1
+			continue
+		}
+		at, wanted := c.dueAt(r)
+		switch {
+		case !wanted:
+		case at.After(r.start):
+			if smallDue.IsZero() || at.Before(smallDue) {
+				smallDue = at
+			}
+		case r.start.Before(f.notBefore) || c.outbox.full():
+			again = true
+		default:
+			due, again, f.flushed = append(due, c), true, r.start
+		}
+		if r.start.Sub(f.flushed) < link.HeartbeatInterval {
+			busy++
+		}
+	}
+	g.rounds.busyLinks = busy
+	return due, again || r.length > shortRound && !smallDue.IsZero(), smallDue
+}
+
+// dueAt returns when the connection should be flushed, if it has anything for that.
+func (c *conn) dueAt(r *round) (at time.Time, wanted bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.urgent {
+		return r.start, true
+	}
+	if len(c.next) > c.putBack {
+		at, wanted = c.since.Add(smallFrameDelay-(r.length-shortRound)), true // A long round would add too much to the wait.
+	}
+	if retry := c.flusher.triedRenewal.Add(renewalRetry); c.renew.Load() > 0 && (!wanted || retry.Before(at)) {
+		return retry, true
+	}
+	return at, wanted
+}
+
+// flush passes the frames of some connections to the vaults, and then to their own goroutines for the taps.
+func (g *gateway) flush(due []*conn, r round) {
+	if len(due) == 0 {
+		return
+	}
+	sendShards, light := g.retention.Gather(), due[:0]
+	for _, c := range due {
+		if renews := c.renewalDue(r.start); renews || c.weight() > largeFlush {
+			c.flusher.aside.Store(true)
+			go c.flushAside(r, renews, g.retention.Gather())
+		} else {
+			light = append(light, c)
+		}
+	}
+	for _, c := range light {
+		c.beginFlush(r)
+	}
+	sendShards()
+	for _, c := range light {
+		c.endFlush(r)
+	}
+}
+
+func (c *conn) weight() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.size + pieceWeight*len(c.next)
+}
+
+func (c *conn) flushAside(r round, renews bool, sendShards func()) {
+	defer c.flusher.aside.Store(false)
+	if renews {
+		c.tryRenewal(r.start)
+	}
+	c.beginFlush(r)
+	sendShards()
+	c.endFlush(r)
+}
+
+// beginFlush turns the gathered pieces into frames, and queues their shards.
+func (c *conn) beginFlush(r round) {
+	f := &c.flusher
+	c.mu.Lock()
+	pieces, due := c.next, c.due
+	c.next, f.taken = f.taken[:0], pieces
+	c.arena, f.arena = f.arena[:0], c.arena
+	c.urgent, c.size = false, 0
+	pieces = c.putBackHeld(pieces)
+	c.putBack = len(c.next)
+	if c.putBack == 0 {
+		c.due = time.Time{}
+	}
+	c.mu.Unlock()
+
+	for pieces = f.sorter.sorted(pieces); len(pieces) > 0; {
+		c.endFrame()
+		n, size := nextFrame(c.self.Accord(), c.self.Epoch(), pieces)
+		f.frames++
+		f.last, pieces = link.Frame{Number: f.frames, Pieces: pieces[:n]}, pieces[n:]
+		p := pendingFrame{number: f.frames, flushed: r.start, due: due, terms: c.self.Accord().AmendmentCount()}
+		p.early = r.sendsEarly(n, size)
+		p.confirmed = c.writer.BeginFrame(&f.last)
+		p.stored, p.size = p.confirmed.Pending(), size
+		f.pending = append(f.pending, p)
+		if len(pieces) > 0 {
+			c.retention.Flush() // The vaults can work on this one meanwhile.
+			c.encodeLast()
+		}
+	}
+}
+
+// encodeLast encodes the latest frame for the tap.
+func (c *conn) encodeLast() {
+	f := &c.flusher
+	p := &f.pending[len(f.pending)-1]
+	p.data, p.prompts = canon.Append(make([]byte, 0, p.size+12), f.last.Code), f.last.PromptTokens()
+	p.encoded = time.Now()
+	c.observeEncoded(p.flushed)
+}
+
+// endFrame lets the writer finish with the latest frame, if it has yet to.
+func (c *conn) endFrame() {
+	if f := &c.flusher; len(f.last.Pieces) > 0 {
+		c.writer.EndFrame(&f.last)
+		f.last.Pieces = nil
+	}
+}
+
+// endFlush does the rest, once the shards are on their way.
+func (c *conn) endFlush(r round) {
+	f := &c.flusher
+	if len(f.last.Pieces) > 0 {
+		c.encodeLast()
+		own := round{length: shortRound, links: r.links}
+		length := max(r.length, f.length.next(r.start, own.lengthFor(c.lag.excess(r.start))))
+		f.notBefore = nextRound(r.start, max(length, r.least))
+		if r.links > mostLinks && length > longRound {
+			f.pending[len(f.pending)-1].gather = length / 2
+		}
+	}
+	c.outbox.add(f.pending)
+	clear(f.pending)
+	f.pending = f.pending[:0]
+	c.endFrame()
+}
+
+func (c *conn) renewalDue(now time.Time) bool {
+	return c.renew.Load() > 0 && now.Sub(c.flusher.triedRenewal) >= renewalRetry
+}
+
+// tryRenewal goes on with the renewal that the tap has asked for. Once all of it is written, the word of that follows the
+// frames so far to the tap. It may add a frame.
+func (c *conn) tryRenewal(now time.Time) {
+	f, below, terms := &c.flusher, c.renew.Load(), c.self.Accord().AmendmentCount()
+	f.triedRenewal = now
+	c.writer.Reopen(below, *c.padded.Load())
+	begun, confirmed := c.writer.Renew(below)
+	for number, write := range begun {
+		c.holdUntil(number, write, false)
+	}
+	if confirmed == nil {
+		return
+	}
+	c.renew.CompareAndSwap(below, 0)
+	done := pendingFrame{terms: terms, flushed: now, confirmed: confirmed, renewed: below}
+	stalled, framed := c.writer.FrameStalled(f.frames + 1)
+	if framed != nil {
+		f.frames, done.stalled, done.confirmed = f.frames+1, stalled, framed
+	}
+	f.pending = append(f.pending, done)
+}
+
+// nextFrame returns how many of the pieces go in the next frame, which is at least one, and their encoded size. A tap
+// cannot divide a frame among epochs, so the frame must stay well within the least quota that a link can have,
+// in the open epoch or the next few.
+func nextFrame(a *wire.Accord, open uint64, pieces []link.Piece) (n, size int) {
+	maxSize, maxEndings := math.Inf(1), math.Inf(1)
+	for terms := range a.At(open + 3).Since(open) {
+		if p := &terms.Own().Policy; p.DeclaresVolume() {
+			parts := 4 * float64(len(terms.Own().Names(wire.Tap))) // The least [wire.Accord.LinkQuota] is half an equal share.
+			maxSize, maxEndings = min(maxSize, p.Covered(wire.ByByte)/parts), min(maxEndings, p.Covered(wire.ByRequest)/parts)
+		}
+	}
+	for endings := 0; n < min(len(pieces), maxPieces) && size < maxFrame; n++ {
+		p := &pieces[n]
+		grown := size + len(p.Text) + len(p.Metadata) + inference.PieceOverhead
+		if p.Finish != wire.Open {
+			endings++
+		}
+		if n > 0 && (float64(grown) > maxSize || float64(endings) > maxEndings) {
+			break
+		}
+		size = grown
+	}
+	return n, size
+}
