@@ -16,15 +16,16 @@ var out = flag.String("out", "", "build a tapseal with each design in this `fold
 type change struct{ file, passage, replacement string }
 
 const (
-	rounds      = "internal/operator/gateway/rounds.go"
-	gatewayConn = "internal/operator/gateway/conn.go"
-	tapConn     = "core/tap/conn.go"
+	rounds = "internal/operator/gateway/rounds.go"
+	send   = "internal/operator/gateway/send.go"
 )
+
+var neverBehind = change{rounds, "r.length, 2*longRound", "r.length, longRound"}
 
 var designs = map[string][]change{
 	// Rounds by the clock, of one length however many links there are.
-	"fixed-4ms":  {{rounds, "longRound  = 2 * shortRound", "longRound = shortRound"}},
-	"fixed-12ms": {{rounds, "shortRound = 4 *", "shortRound = 12 *"}, {rounds, "longRound  = 2 * shortRound", "longRound = shortRound"}},
+	"fixed-4ms":  {{rounds, "longRound  = 2 * shortRound", "longRound = shortRound"}, neverBehind},
+	"fixed-12ms": {{rounds, "shortRound = 4 *", "shortRound = 12 *"}, {rounds, "longRound  = 2 * shortRound", "longRound = shortRound"}, neverBehind},
 
 	// No clock: a frame leaves as soon as the vaults have room for one, and at least a millisecond after the last.
 	"eager": {
@@ -36,23 +37,12 @@ var designs = map[string][]change{
 	"copies": {{"internal/operator/retention/client.go", "self, nil)",
 		"self, func(int) shard.Shape { return shard.Shape{Data: 1, Parity: 2} })"}},
 
-	// The tap gets a frame before the vaults do, and commits it meanwhile. It releases the frame when it has the replicas'
-	// acknowledgements and a message of one byte, which says that the vaults have confirmed it.
+	// The tap gets a frame before the vaults have confirmed it, and commits it meanwhile. The design that was measured also
+	// held the release until the confirmation came, and builds at bab205ae. This does not, so it shows the most that could be gained.
 	"overlap": {
-		{gatewayConn, "confirmed := c.writer.Frame(&f)", `
-			_ = c.stream.Send(&linkpb.Message{Data: canon.Append(make([]byte, 0, size+12), f.Code), Capacity: c.capacity})
-			confirmed := c.writer.Frame(&f)`},
-		{gatewayConn, "data := canon.Append(make([]byte, 0, size+12), f.Code)", "data := []byte{0}"},
-		{tapConn, "type conn struct {", "type conn struct {\nretained chan struct{}"},
-		{tapConn, "c := &conn{", "c := &conn{\nretained: make(chan struct{}, 2*maxCommitting),"},
-		{tapConn, "if len(msg.Data) == 0 {", "if len(msg.Data) == 1 {\nc.retained <- struct{}{}\ncontinue\n}\nif len(msg.Data) == 0 {"},
-		{tapConn, "drop(c.receive(live))", "drop(c.receive(live))\nclose(c.retained)"},
-		{"core/tap/release.go", "if s.ticker == nil {\n\t\ts.handOver(m, err)", `
-			if _, retained := <-c.retained; !retained {
-				err = errGone
-			}
-			if s.ticker == nil {
-				s.handOver(m, err)`},
+		{send, "!o.frames[0].confirmed.Pending()", "true"},
+		{send, "if frames[0].early {", "{"},
+		{send, "f.confirmed.Wait(ctx)", "ctx.Err()"},
 	},
 }
 
