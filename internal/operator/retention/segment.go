@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/squeeze"
 )
 
 // This file writes one segment: a run of blocks that are compressed together and sent to the same vaults. It also has
@@ -150,8 +151,12 @@ func (s *segment) field(b []byte) {
 
 // frame writes a frame's columns.
 func (s *segment) frame(f *columns) {
+	fast, isFast := s.encoder.(*squeeze.Encoder)
 	for i, column := range f {
-		if len(column) >= ownTablesSize && i > 0 {
+		if isFast && (i == 0 || len(column) >= ownBlockSize) {
+			s.flushEncoder()
+			fast.Kind = i
+		} else if len(column) >= ownTablesSize && i > 0 {
 			s.flushEncoder()
 		}
 		if z, thorough := s.encoder.(*zstd.Encoder); thorough && i == hashesColumn && len(column) >= 2*apartSize {

@@ -38,6 +38,8 @@ const (
 	// ownTablesSize is the size from which a column of a frame (see columns.go) is worth entropy tables of its
 	// own.
 	ownTablesSize = 512
+	// ownBlockSize is the same for package squeeze, which keeps its tables from one frame to the next.
+	ownBlockSize = 48
 )
 
 var errClosed = errors.New("the writer is closed")

@@ -30,89 +30,104 @@ func (e *Encoder) word(at int) uint64 {
 // 0x58 to 0x5f. So they include spaces, most punctuation, JSON's escapes, and the start of each character of the scripts
 // that have no spaces.
 func anchorsIn(w uint64) uint8 {
-	bit7, bit6, bit5, bit4, bit3 := w>>7, w>>6, w>>5, w>>4, w>>3
-	anchors := ^bit4&^(bit7^bit6) | bit3&bit4&bit6&^bit5&^bit7
-	return uint8(anchors & 0x0101010101010101 * 0x0102040810204080 >> 56)
+	const each = 0x0101010101010101 // The top bit of each byte of these is clear for an anchor.
+	byHighHalf, nearBackslash := w<<3|(w^w<<1), (w^0x58*each)&(0x78*each)+0x78*each|w
+	return uint8(0x80 * each &^ (byHighHalf & nearBackslash) * 0x0002040810204081 >> 56)
 }
 
-// setBits has, for each byte, the positions of its set bits as eight numbers of 16 bits, and how many there are.
-var setBits, setBitCounts = func() (positions [256][2]uint64, counts [256]uint8) {
+// setBits has, for each byte, the positions of its first four set bits as numbers of 16 bits, and how many bytes those take.
+var setBits, setBitsSize = func() (positions [256]uint64, sizes [256]uint8) {
 	for b := range positions {
-		for rest := uint8(b); rest != 0; rest &= rest - 1 {
-			positions[b][counts[b]/4] |= uint64(bits.TrailingZeros8(rest)) << (counts[b] % 4 * 16)
-			counts[b]++
+		for rest := uint8(b); rest != 0 && sizes[b] < 8; rest &= rest - 1 {
+			positions[b] |= uint64(bits.TrailingZeros8(rest)) << (8 * sizes[b])
+			sizes[b] += 2
 		}
 	}
-	return positions, counts
+	return positions, sizes
 }()
 
 // findAnchors fills b.anchors with offsets from a position, of 16 bits each, and returns how many. It looks at size bytes,
-// or up to seven more.
-func (e *Encoder) findAnchors(b *block, from, size int) (count int) {
-	for i := 0; i < size; i += 8 {
-		found, offset := anchorsIn(e.word(from+i)), uint64(i)*0x0001000100010001
-		at := count & (stride - 1) * 2
-		binary.LittleEndian.PutUint64(b.anchors[at:at+8], setBits[found][0]+offset)
-		binary.LittleEndian.PutUint64(b.anchors[at+8:at+16], setBits[found][1]+offset)
-		count += int(setBitCounts[found])
+// or up to seven more, and takes at most four in each eight.
+func (e *Encoder) findAnchors(b *block, from, size int) int {
+	var offset uint64
+	var at uint16
+	for end := from + size; from < end; from += 8 {
+		found, next := anchorsIn(e.word(from)), int(at&(stride-1))
+		binary.LittleEndian.PutUint64(b.anchors[next:next+8], setBits[found]+offset)
+		at, offset = at+uint16(setBitsSize[found]), offset+0x0008000800080008
 	}
-	return count
+	return int(at / 2)
 }
 
 // A candidate is an anchor whose hashed bytes also lie gap+1 bytes earlier, unless that is before the text's start.
-type candidate struct{ at, gap int32 }
+type candidate struct{ at, gap uint32 }
 
 func (e *Encoder) findCandidates(b *block, from, anchors int) []candidate {
 	const unhashed = 64 - 8*hashed
 	const multiplier = 0x9e3779b185ebca87 << unhashed & (1<<64 - 1)
-	found := 0
-	for i := range min(anchors, stride) {
-		at := from + int(binary.LittleEndian.Uint16(b.anchors[2*i:2*i+2]))
+	_, _ = e.text[0], b.anchors[0] // so that the loop need not check the pointers
+	var found uint64
+	for i := range min(anchors, stride/2) {
+		at := (from + int(binary.LittleEndian.Uint16(b.anchors[2*i:2*i+2]))) & (2*window - 1)
 		w := e.word(at)
 		latest := &e.latest[w*multiplier>>(64-hashBits)]
 		gap := uint16(at) - *latest - 1
 		*latest = uint16(at)
-		b.candidates[found&(stride-1)] = candidate{int32(at), int32(gap)}
-		var same int
-		if (e.word(at-1-int(gap))^w)<<unhashed == 0 { // The compiler makes no branch of this.
-			same = 1
-		}
+		b.candidates[found&(stride/2-1)] = candidate{uint32(at), uint32(gap)}
+		_, same := bits.Sub64((e.word(at-1-int(gap))^w)<<unhashed, 1, 0)
 		found += same
 	}
 	return b.candidates[:found]
 }
 
-// takeMatches adds a step for each candidate that gives a match, and moves e.done to the end of the last.
+// takeMatches adds a step for each candidate that gives a match, and moves e.done to the end of the last. It calls no
+// function, since the compiler would then keep its variables in memory.
 func (e *Encoder) takeMatches(b *block, candidates []candidate) {
-	done, end, literals, steps := e.done, e.end, b.literalCount, b.steps
-	for _, c := range candidates {
-		from, back := int(c.at), int(c.gap)+1
-		if from+8 < done || from-back < 8 {
+	done, literals, steps := e.done, b.literalCount, b.steps
+	for i := range candidates {
+		from := int(candidates[i].at)
+		back := int(candidates[i].gap) + 1
+		if from+2 < done || from-back < 8 {
 			continue
 		}
 		to := from + hashed
-		for more := 8; more == 8 && to < end; to += more {
-			more = bits.TrailingZeros64(e.word(to)^e.word(to-back)) / 8
+		differs := e.word(to) ^ e.word(to-back)
+		for differs == 0 && to < e.end {
+			to += 8
+			differs = e.word(to) ^ e.word(to-back)
 		}
-		from -= bits.LeadingZeros64(e.word(from-8)^e.word(from-8-back)) / 8
-		from, to = max(from, done), min(to, end)
+		to = min(to+bits.TrailingZeros64(differs|1<<63)>>3, e.end)
+		from = max(from-bits.LeadingZeros64(e.word(from-8)^e.word(from-8-back)|1)>>3, done)
 		run, size := from-done, to-from-minMatch
 		if size < 0 {
 			continue
 		}
-		source, target := done&(2*window-1), literals&(window-1)
-		*(*[16]byte)(b.literals[target : target+16]) = [16]byte(e.text[source : source+16]) // a size that needs no loop
+		b.copyLiterals(e, literals, done)
 		literals += run
 		if run >= long {
-			copy(b.literals[target:], e.text[done:from])
-			b.longer, run = binary.AppendUvarint(b.longer, uint64(run-long)), long
+			for at := done + 16; at < from; at += 16 {
+				b.copyLiterals(e, literals-(from-at), at)
+			}
+			run = b.addLonger(run)
 		}
 		if size >= long {
-			b.longer, size = binary.AppendUvarint(b.longer, uint64(size-long)), long
+			size = b.addLonger(size)
 		}
 		step := steps & (len(b.sizes) - 1)
-		b.sizes[step], b.high[step], b.low[step] = byte(run<<4|size), byte(c.gap>>8), byte(c.gap)
+		b.sizes[step], b.high[step], b.low[step] = byte(run<<4|size), byte((back-1)>>8), byte(back-1)
 		done, steps = to, steps+1
 	}
 	e.done, b.literalCount, b.steps = done, literals, steps
+}
+
+// copyLiterals copies 16 bytes, which takes no loop.
+func (b *block) copyLiterals(e *Encoder, to, from int) {
+	to, from = to&(window-1), from&(2*window-1)
+	*(*[16]byte)(b.literals[to : to+16]) = [16]byte(e.text[from : from+16])
+}
+
+// addLonger adds the rest of a long size, and returns its half.
+func (b *block) addLonger(size int) int {
+	b.longerSize += binary.PutUvarint(b.longer[b.longerSize:], uint64(size-long))
+	return long
 }

@@ -1,5 +1,5 @@
 // Package squeeze is the compression of a busy gateway. It is about as good as DEFLATE's fastest level on prompts, and
-// nearly twice as fast. See journal/compression.md.
+// twice as fast. See journal/compression.md.
 //
 // It is LZ77 followed by Huffman coding, like the others. They spend most of their time on branches that the processor
 // cannot predict, since in prose every few bytes begin or end a match. This looks for matches only where words begin, in
@@ -17,35 +17,43 @@
 //	low       likewise, the low byte
 //	longer    for each half of a size that is 15, in order: a uvarint to add to it
 //
-// A column is a uvarint, which is twice its size, and then its bytes. Or the uvarint is one more, and is followed by the
-// size of what [huff0.Compress1X] makes of the bytes, and then by that.
+// Each begins with a uvarint: its size times 16, plus its block's kind times 4, plus one of these:
+//
+//	0  its bytes follow
+//	1  the size of what [huff0.Compress1X] makes of them follows, and then that, with no table
+//	2  the same, with a table
+//
+// A table holds for that column in the stream's later blocks of the same kind.
 package squeeze
 
 import (
-	"encoding/binary"
-	"errors"
 	"io"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
 )
+
+// Kinds is how many kinds of block there are.
+const Kinds = 4
 
 const (
 	magic = 0xff
 	// window is the most text in a block, and the furthest that a match may lie back.
 	window   = 1 << 16
 	minMatch = 4
+	// codedColumns is how many of the columns, from the first, may have a Huffman code.
+	codedColumns = 3
 	// long is the half of a size that goes on in the column of longer sizes.
 	long = 15
-	// leastCoded is the size below which a column is not worth a Huffman table.
-	leastCoded = 48
 	// slack follows an array whose loops read or write whole words beyond the part in use.
 	slack = 32
 )
 
 // An Encoder writes one stream at a time. Call Reset first. It is large, so keep it for the next stream.
 type Encoder struct {
+	// Kind is that of the next block, and is below Kinds. Blocks of one kind should be alike, since they share Huffman codes.
+	Kind int
+
 	out   io.Writer
 	begun bool // the stream has its first byte
 
@@ -55,26 +63,37 @@ type Encoder struct {
 	text      [2*window + slack]byte
 	// latest has, for the hash of a word's start, its latest position modulo window. Each is only a guess, and is checked.
 	latest [1 << hashBits]uint16
+	codes  [Kinds][codedColumns]*code
 }
 
 // A block is the scratch space for encoding one. Encoders share them, so that they stay in the processor's caches.
 type block struct {
-	literals         [window + slack]byte
-	sizes, high, low [window / minMatch]byte
-	longer           []byte
-	literalCount     int
-	steps            int
+	literals                 [window + slack]byte
+	sizes, high, low         [window / minMatch]byte
+	longer                   [window / 4]byte
+	literalCount, longerSize int
+	steps                    int
 
-	anchors    [2*stride + slack]byte
-	candidates [stride]candidate
+	anchors    [stride + slack]byte
+	candidates [stride / 2]candidate
 	huffman    huff0.Scratch
+	table      [256]byte
 	encoded    []byte
 }
 
 var blocks = sync.Pool{New: func() any { return new(block) }}
 
 // Reset begins a stream.
-func (e *Encoder) Reset(out io.Writer) { e.out, e.begun, e.done, e.end = out, false, 0, 0 }
+func (e *Encoder) Reset(out io.Writer) {
+	e.Kind, e.out, e.begun, e.done, e.end = 0, out, false, 0, 0
+	for i := range e.codes {
+		for _, c := range e.codes[i] {
+			if c != nil {
+				c.seen, c.sent = 0, false
+			}
+		}
+	}
+}
 
 // Write adds text, and encodes a block whenever it has a full one.
 func (e *Encoder) Write(b []byte) (written int, err error) {
@@ -102,7 +121,7 @@ func (e *Encoder) Flush() error {
 	}
 	b := blocks.Get().(*block)
 	defer blocks.Put(b)
-	b.literalCount, b.steps, b.longer, b.encoded = 0, 0, b.longer[:0], b.encoded[:0]
+	b.literalCount, b.steps, b.longerSize, b.encoded = 0, 0, 0, b.encoded[:0]
 	for from := e.done; from < e.end; from = max(from+stride, e.done) {
 		anchors := e.findAnchors(b, from, min(stride, e.end-from))
 		e.takeMatches(b, e.findCandidates(b, from, anchors))
@@ -113,112 +132,14 @@ func (e *Encoder) Flush() error {
 	if !e.begun {
 		b.encoded, e.begun = append(b.encoded, magic), true
 	}
-	b.addCoded(b.literals[:b.literalCount])
-	b.addCoded(b.sizes[:b.steps])
-	b.addCoded(b.high[:b.steps])
+	for i, column := range [codedColumns][]byte{b.literals[:b.literalCount], b.sizes[:b.steps], b.high[:b.steps]} {
+		if e.codes[e.Kind][i] == nil {
+			e.codes[e.Kind][i] = new(code)
+		}
+		b.addCoded(column, e.Kind, e.codes[e.Kind][i])
+	}
 	b.addPlain(b.low[:b.steps])
-	b.addPlain(b.longer)
+	b.addPlain(b.longer[:b.longerSize])
 	_, err := e.out.Write(b.encoded)
 	return err
-}
-
-func (b *block) addPlain(column []byte) {
-	b.encoded = append(binary.AppendUvarint(b.encoded, uint64(len(column))<<1), column...)
-}
-
-// addCoded adds a column with a Huffman code, unless that would not make it smaller.
-func (b *block) addCoded(column []byte) {
-	if len(column) >= leastCoded {
-		b.huffman.Reuse = huff0.ReusePolicyNone
-		if coded, _, err := huff0.Compress1X(column, &b.huffman); err == nil {
-			b.encoded = binary.AppendUvarint(b.encoded, uint64(len(column))<<1|1)
-			b.encoded = append(binary.AppendUvarint(b.encoded, uint64(len(coded))), coded...)
-			return
-		}
-	}
-	b.addPlain(column)
-}
-
-// Begins reports whether some bytes begin as a stream of this package does.
-func Begins(stream []byte) bool { return len(stream) > 0 && stream[0] == magic }
-
-var errMalformed = errors.New("a compressed block is malformed")
-
-// Decode appends the text of a stream's first blocks to dst.
-func Decode(dst, stream []byte) ([]byte, error) {
-	if !Begins(stream) {
-		return nil, errMalformed
-	}
-	d, start := decoder{rest: stream[1:]}, len(dst)
-	for len(d.rest) > 0 {
-		literals, sizes, high, low, longer := d.column(0), d.column(1), d.column(2), d.column(3), d.column(4)
-		if d.failed || len(high) != len(sizes) || len(low) != len(sizes) {
-			return nil, errMalformed
-		}
-		limit := len(dst) + window
-		for i, both := range sizes {
-			run := d.size(both>>4, &longer)
-			size, back := minMatch+d.size(both&long, &longer), 1+(int(high[i])<<8|int(low[i]))
-			if d.failed || run > len(literals) || back > len(dst)+run-start || len(dst)+run+size > limit {
-				return nil, errMalformed
-			}
-			dst, literals = append(dst, literals[:run]...), literals[run:]
-			for from, end := len(dst)-back, len(dst)+size; len(dst) < end; { // A match may overlap itself.
-				dst = append(dst, dst[from:min(len(dst), from+end-len(dst))]...)
-			}
-		}
-		dst = append(dst, literals...)
-	}
-	return dst, nil
-}
-
-// A decoder reads columns. Once it has failed, its results mean nothing.
-type decoder struct {
-	rest    []byte
-	failed  bool
-	huffman huff0.Scratch
-	columns [5][]byte // memory for those that are coded
-}
-
-// number takes a uvarint from the start of b.
-func (d *decoder) number(b *[]byte) int {
-	n, size := binary.Uvarint(*b)
-	if size <= 0 || n > 2*window+1 {
-		d.failed = true
-		return 0
-	}
-	*b = (*b)[size:]
-	return int(n)
-}
-
-// size returns what a half of a step's sizes stands for.
-func (d *decoder) size(half byte, longer *[]byte) int {
-	if half < long {
-		return int(half)
-	}
-	return long + d.number(longer)
-}
-
-func (d *decoder) take(size int) (b []byte) {
-	if size > len(d.rest) {
-		d.failed = true
-		return nil
-	}
-	b, d.rest = d.rest[:size], d.rest[size:]
-	return b
-}
-
-// column reads the next column, which is the ith of its block.
-func (d *decoder) column(i int) []byte {
-	head := d.number(&d.rest)
-	size := head >> 1
-	if head&1 == 0 {
-		return d.take(size)
-	}
-	table, coded, err := huff0.ReadTable(d.take(d.number(&d.rest)), &d.huffman)
-	if err == nil {
-		d.columns[i], err = table.Decoder().Decompress1X(slices.Grow(d.columns[i][:0], size)[:0:size], coded)
-	}
-	d.failed = d.failed || err != nil || len(d.columns[i]) != size
-	return d.columns[i]
 }

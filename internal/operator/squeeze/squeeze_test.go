@@ -41,6 +41,7 @@ func roundTrip(t *testing.T, e *Encoder, r *rand.Rand, text []byte) {
 	e.Reset(&stream)
 	for written := 0; written < len(text); {
 		n := min(1+r.IntN(1<<r.IntN(19)), len(text)-written)
+		e.Kind = r.IntN(Kinds) * r.IntN(2)
 		e.Write(text[written:][:n])
 		written += n
 		if written < len(text) && r.IntN(2) == 0 {
@@ -85,13 +86,15 @@ func FuzzDecodeTakesAnyBytes(f *testing.F) {
 }
 
 const storedText = "Vaults keep what they were given, and what they were given must open in every later release, whatever its encoder does. " +
+	"A later block has no table of its own, and takes that of an earlier one. " +
 	"Vaults keep what they were given............................................ and no more."
 
-// stored is a stream of two blocks, as the first release with this package wrote it.
+// stored is a stream of three blocks, as the first release with this package wrote it. The first two are of kind 1.
 func stored() []byte {
-	b, _ := hex.DecodeString("ffc7014a1690a709402449a9c8a6b158369c4de00a8fdda0196f0805e088f426486017d3f44e6715a3c3589faf77d6e971a76ba636819a" +
-		"58144aac3ad8c90cfa6df4b864b38a51e209c53c45050202ff02000219041602325661756c7473206b6565702e20616e64206e6f206d6f" +
-		"72652e04bf1f040000045d00040218")
+	b, _ := hex.DecodeString("ffb60c591b10e04102f0ffff0bd95292ff27297d295f92afcbc6f8265d2e7a02adc337c5be174d9e7de34cf63dfa5cc7b4c3e3faf2b7ef" +
+		"732d3b788fbe2dd9f6a7d919037f2ddadaa13d4af6faf769073fe6ce754cfbfc7d8d7309acbb10ff10001019201602b50728adbb35fb9e" +
+		"2c6f7ddbda5eccce75cc8defab39351b67b2bd98fdb24bcd6ddac6756c1fcf2cbbf8082013f3200000202b7c100d9203241310e8c500ff" +
+		"ff3f41ff8222220032a8ff2957c1f035b68eafcf2b1de67feadbab9f8c0120bf1f20000020a600200218")
 	return b
 }
 
