@@ -7,7 +7,7 @@ They could be checked only through whole clusters, at about 5 s for each case. W
 
 ## What was built
 
-Package `recovery` has a view of the disk's notes and each node's last word, and a table of 17 rules. Each rule names the actions that it holds up, and returns nodes with a reason. It does no I/O.
+Package `recovery` has a view of the disk's notes and each node's last word, and a table of 19 rules. Each rule names the actions that it holds up, and returns nodes with a reason. It does no I/O.
 
 | Option | Outcome |
 |---|---|
@@ -20,7 +20,7 @@ Package `recovery` has a view of the disk's notes and each node's last word, and
 The model makes copies of every disk, lets something happen, and starts the replicas again. It has an office, three checkers, two taps, three vaults and four replicas. Each is running, restarted, old, empty or absent, and a current office, checker or tap may have been cut off.
 Nodes that are alike are counted once, and the replicas' 70 states come down to six kinds of cold start. That leaves 7,257,600 states, which take 6 s of one core.
 
-Fourteen promises say what must never happen, and three that nothing waits without need. A second test removes each of the 17 rules in turn, and requires a state that breaks the promise which that rule is for.
+Sixteen promises say what must never happen, and three that nothing waits without need. A second test removes each of the 19 rules in turn, and requires a state that breaks the promise which that rule is for.
 
 It does not check how a replica fills in the view, or any race. Only the tests of whole clusters do. None of the faults that we made in building [bookmarks](bookmarks.md) was in the table.
 

@@ -108,3 +108,25 @@ func (g *guard) noteContradiction(state rules.State, why string) error {
 	g.change(func(rules.State) kv.Txn { return rules.NoteBehind() })
 	return fmt.Errorf("these disks are old copies (%s): start %s, on its own disk", why, strings.Join(state.AbsentReplicas(), ", "))
 }
+
+// checkMayCommit returns an error while an absent replica may bring a seal that would displace new records.
+func (g *guard) checkMayCommit(state rules.State) error {
+	if !state.LacksAReplica() {
+		return nil
+	}
+	if v := g.view(state); len(v.Waits(recovery.Commit)) > 0 {
+		return fmt.Errorf("most replicas have restarted together, and their disks may be old copies: taking no records until they have heard from %s",
+			listWaits(v, recovery.Commit))
+	}
+	return nil
+}
+
+// checkHasEveryVerdict returns an error while an absent replica may have verdicts that this one has forgotten. A reader would
+// take them for pending, and might miss a violation.
+func (g *guard) checkHasEveryVerdict(state rules.State) error {
+	if waits := g.slotWaits(state); len(waits) > 0 {
+		return fmt.Errorf("most replicas have restarted together, so they may lack verdicts until they have heard from %s",
+			strings.Join(recovery.Names(waits), ", "))
+	}
+	return nil
+}

@@ -97,6 +97,9 @@ func (s *service) evidenceOf(first, last uint64) reading {
 			return s.local(), nil // Even before it has caught up: the reader takes it only as proof of a violation.
 		}
 		state, err := s.copier.fresh(ctx)
+		if err == nil {
+			err = s.guard.checkHasEveryVerdict(state)
+		}
 		if err != nil {
 			return state, err
 		}

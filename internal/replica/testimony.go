@@ -17,6 +17,9 @@ import (
 func (s *service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Facts]) error {
 	ctx := out.Context()
 	state, err := s.copier.read(ctx)
+	if err == nil {
+		err = s.guard.checkHasEveryVerdict(state)
+	}
 	if err != nil {
 		return toStatus(err)
 	}

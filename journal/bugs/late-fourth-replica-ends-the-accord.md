@@ -16,9 +16,13 @@
 **Fix.** They take the seals. While a replica is awaited, a node that remembers more is only not heard. What the three served goes into the next epoch.
 The wait now ends only once they have the fourth's records too. With its facts alone, a late checker's bookmark sometimes gave a false `records-lost`.
 
-**What is left.** If the tap had restarted in the lost time, its restored disk uses that lane's number again. A tap that was cut off all along may likewise add to a lane that a forgotten seal closed. One lane then has two histories, and only the sealed one can stay: a replica that has the other drops it.
+**Two more faults of the same wait.** An independent test left the vaults on their own disks. Their reminders showed the three that their disks were old, and they served all the same, and lost 356 answers. A replica that knows that now takes no record and no claim to a lane until the fourth is back, and it lets the vaults speak first.
+The explorer then showed a reader being told that a verdict was pending, which it had seen as a match. So while a slot waits, replicas list no epochs and give no bundles. A reader still gets any violation that one of them has saved.
+
+**What is left.** All this needs that no running node remembers more, not even a vault. If the tap had restarted in the lost time, its restored disk uses that lane's number again. A tap that was cut off all along may likewise add to a lane that a forgotten seal closed. One lane then has two histories, and only the sealed one can stay: a replica that has the other drops it.
 The answers of the wait are lost, with the finding `records-lost` and no accusation. The first option loses no answer there, since it serves none.
 
 **A wrong guess.** We expected the rules for forks to settle such a lane. They choose between histories only at a seal that closes it, and no majority could endorse that seal, since three of four lacked the records of the one before.
 
 **Test.** `TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth` failed in eight of its ten cases without it. It replaces a test that required the stop, and keeps that test's check that no epoch gets a second root.
+`TestThreeReplicasThatAVaultShowsToBeOldServeNothingUntilTheFourthReturns` failed without the later fix.

@@ -79,6 +79,9 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 				if test.late != "" {
 					c.Restart(test.late)
 				}
+				if _, err := c.Ledger().Epochs(t.Context(), 1, 0); err == nil {
+					t.Error("a reader is told of fewer verdicts than before")
+				}
 				if bubble.Within(6*time.Second, func() bool { return c.Progress().Published > 1 }) {
 					t.Fatal("epoch 2 has a second root")
 				}
@@ -148,4 +151,40 @@ func TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
 	})
+}
+
+// The vaults alone remember the seals, and the tap would use a sealed lane's number again.
+func TestThreeReplicasThatAVaultShowsToBeOldServeNothingUntilTheFourthReturns(t *testing.T) {
+	longUnderRace(t)
+	for name, vaultsAreLate := range map[string]bool{"at once": false, "the vaults start late": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h", "--policy=gap_budget=1h")
+				time.Sleep(2 * time.Second)
+				restored := slices.Concat(c.Names("replica")[:3], c.Names("tap", "office", "checker"))
+				restore := c.backUpAll(restored...)
+				c.Restart("tap")
+				answers := []bubble.Answer{c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))}
+				c.WaitClosed(2)
+				c.Kill("replica-3", "vault")
+				restore()
+				stop := c.StartLoad(bubble.Load{Rate: 50})
+				c.Restart(restored...)
+				if vaultsAreLate {
+					time.Sleep(10 * time.Second)
+				}
+				c.Restart("vault")
+				time.Sleep(12 * time.Second)
+				if served := len(stop().Whole()); served > 0 {
+					t.Errorf("%d answers were served on disks that are known to be old", served)
+				}
+				c.Restart("replica-3")
+				c.WaitReady("replica")
+				answers = append(answers, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
+				c.WaitClosed(c.Progress().Sealed + 2)
+				c.WantSealed(answers...)
+				c.wantNoRecordsLost("nothing was served meanwhile")
+			})
+		})
+	}
 }

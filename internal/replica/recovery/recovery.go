@@ -24,7 +24,9 @@ const (
 	GiveBookmark
 	// Serve is to count in majorities, so that taps can commit.
 	Serve
-	// Decide is to endorse or cosign a value for any slot.
+	// Commit is to take a tap's new records or its claim to a lane, which needs Serve too.
+	Commit
+	// Decide is to endorse or cosign a value for any slot, or to tell a reader which verdicts there are.
 	Decide
 	// Reveal is to endorse a batch of reveals.
 	Reveal
@@ -69,7 +71,7 @@ type Notes struct {
 	DoubtedFor  time.Duration // in ledger time
 	Sealed      uint64        // the last epoch
 	Pledged     uint64        // the count of the bookmark that a node must hold before a cosignature leaves
-	Behind      bool          // a bookmark has shown that the disk lacks something which the replica had synced
+	Behind      bool          // a bookmark or a reminder has shown that the disk lacks something which the replica had synced
 	ForgotChain bool          // and that this includes a pledge to a seal or an amendment, which no source had either
 }
 

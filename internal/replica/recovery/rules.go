@@ -19,6 +19,8 @@ const (
 	LacksAnOrigin
 	MayKnowOfLaterEpochs
 	MayKeepRecords
+	HasWhatIsMissing
+	MayKnowOfASealedLane
 	MayRememberASlot
 	MayKeepVerdicts
 	MayRememberASeal
@@ -48,6 +50,8 @@ var rules = []rule{
 	{LacksAnOrigin, []Action{Serve}, (*View).keepersOfTheOrigin},
 	{MayKnowOfLaterEpochs, []Action{Serve}, (*View).inspectors},
 	{MayKeepRecords, []Action{Serve}, (*View).firstTap},
+	{HasWhatIsMissing, []Action{Commit}, (*View).neededReplicas},
+	{MayKnowOfASealedLane, []Action{Commit}, (*View).vaultsFirst},
 	{MayRememberASlot, []Action{Decide, Reveal, Seal}, (*View).omittedReplicas},
 	{MayKeepVerdicts, []Action{Reveal}, (*View).voters},
 	{MayRememberASeal, []Action{Seal}, (*View).everybody},
@@ -121,6 +125,21 @@ func (v *View) firstTap() []string {
 	return v.names(func(n *Node) bool { return isTap(n) && !heard(n) && n.Serving })
 }
 
+// neededReplicas makes a replica that knows its disk to be old take no records, until it has copied from those without which it
+// caught up. They may have sealed another history of the lane, and the new records would then be lost.
+func (v *View) neededReplicas() []string {
+	return v.names(func(n *Node) bool { return v.Behind && n.Omitted })
+}
+
+// vaultsFirst lets the vaults say so first, unless a rollback is ruled out. They are heard only once a tap is, and nothing can be
+// served without them anyway.
+func (v *View) vaultsFirst() []string {
+	if len(v.omittedReplicas()) == 0 {
+		return nil
+	}
+	return v.silentVaults()
+}
+
 // omittedReplicas makes every slot wait for the replicas without which this one has caught up. They may be the only
 // nodes that remember its certificate. They are spared if no cosignature is forgotten, and no tap can have forgotten a record.
 func (v *View) omittedReplicas() []string {
@@ -183,6 +202,11 @@ func (v *View) mostVaults() []string {
 	if !v.InDoubt || !v.sparesVaults() || v.DoubtedFor >= evidence.LongestPutOff {
 		return nil
 	}
+	return v.silentVaults()
+}
+
+// silentVaults returns those that are silent, or none once a brief wait is over and [VaultsToHear] are heard.
+func (v *View) silentVaults() []string {
 	vaults, heard, places, inRack := 0, 0, 0, map[string]int{}
 	for _, n := range v.Nodes {
 		if n.Role != wire.Vault {

@@ -134,6 +134,17 @@ var promises = []promise{
 		v.Revision = 1
 		return w.may(Confirm, v)
 	}},
+	{"nothing is committed on disks that are known to be old, while an absent replica has the rest", func(w *world) bool {
+		v := w.after()
+		v.Behind = w.isTold(anybody)
+		return w.forgot && w.omits && v.Behind && w.may(Commit, v)
+	}},
+	{"nor before the vaults that run and remember more are heard", func(w *world) bool {
+		if !w.forgot || !w.omits || !w.isTold(is(wire.Vault)) || w.count(func(m *member) bool { return m.state == old && m.inspects() }) == 0 {
+			return false
+		}
+		return w.may(Commit, w.each(w.after(), is(wire.Vault), func(n *Node) { n.Word = Word{} }))
+	}},
 
 	// The rest are broken by a rule that waits for too much.
 	{"sound disks wait for no node that is there, and can be heard", func(w *world) bool {
@@ -141,7 +152,7 @@ var promises = []promise{
 			return false
 		}
 		v := w.after()
-		for _, a := range []Action{JoinWithoutAReplica, Serve, Decide, Reveal, Seal, Extend} {
+		for _, a := range []Action{JoinWithoutAReplica, Serve, Commit, Decide, Reveal, Seal, Extend} {
 			for _, wait := range v.waitsBy(w.table, a) {
 				i := slices.IndexFunc(w.members, func(m member) bool { return m.name == wait.Node })
 				if !wait.Reason.IsAbsence() || i < 0 && !w.omits || i >= 0 && w.speaks(&w.members[i]) {
@@ -156,7 +167,7 @@ var promises = []promise{
 			return false
 		}
 		v := w.after()
-		return !w.may(JoinWithoutAReplica, v) || !w.may(Serve, v)
+		return !w.may(JoinWithoutAReplica, v) || !w.may(Serve, v) || !w.may(Commit, v)
 	}},
 	{"sound disks seal without a replica, or a tap, and a vault, if all else has kept running", func(w *world) bool {
 		ran := func(role wire.Role) int {
@@ -205,7 +216,7 @@ func TestEachRuleIsNeededForSomePromise(t *testing.T) {
 		MayRememberASeal: {0, 4}, LacksThePledge: {0, 5}, MayKeepASeal: {1, 2}, AsksWitnesses: {2, 2}, WitnessIsAhead: {2, 2},
 		MayKnowOfASnapshot: {3, 4}, OfficeComesFirst: {4, 0}, MayRememberASlot: {5, 2}, MayKnowOfOldDisks: {6, 4}, KnowsMore: {6, 0},
 		MayKnowOfLaterEpochs: {7, 4}, MayKeepRecords: {8, 2}, MayKeepVerdicts: {9, 0}, MayKnowAHistory: {10, 4},
-		LacksAnOrigin: {11, 5}, LacksACopy: {12, 0}, NobodyHasACopy: {13, 5},
+		LacksAnOrigin: {11, 5}, LacksACopy: {12, 0}, NobodyHasACopy: {13, 5}, HasWhatIsMissing: {14, 2}, MayKnowOfASealedLane: {15, 2},
 	}
 	for i, r := range rules {
 		t.Run(fmt.Sprint("reason ", r.reason), func(t *testing.T) {

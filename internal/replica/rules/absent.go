@@ -12,7 +12,8 @@ import (
 // copies, with the fourth's the only current one. This file keeps what follows from that.
 //
 //   - They decide no slot until they have copied from the fourth, or a rollback is ruled out: see package recovery.
-//   - A node that remembers more than they do is not heard meanwhile. It stops them only if the fourth has no more either.
+//   - A node that remembers more than they do is not heard meanwhile, and they take no more records. It stops them for good
+//     only if the fourth has no more either.
 //   - They take the seals that the fourth brings, as any replica does that has lagged. What they have served goes into the
 //     next epoch, unless one of those seals has closed its lane, or has another history of it. Then its records are lost.
 //   - A tap that was restored with them may open a lane whose number the fourth has seen used. That is no fork.
