@@ -251,7 +251,7 @@ func (r *reminders) checkLane(ctx context.Context, id wire.LaneID, committed uin
 		short := id.Number > state.LatestLane(id.Tap) || id.Number > 0 && size < committed
 		return short && state.UnheardSinceColdStart(id.Tap, r.laneSize)
 	}
-	if !lacks(r.local(), r.laneSize(id)) {
+	if r.lanes.HasAtLeast(id, committed) && !lacks(r.local(), committed) || !lacks(r.local(), r.laneSize(id)) {
 		return false, r.lanes.Err() // Sizes read as 0 if the lanes have failed meanwhile.
 	}
 	state, err := r.copier.freshWhileHalted(ctx)

@@ -46,7 +46,7 @@ func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords
 				r.guard.broughtBack.Store(id, nil)
 			}
 		}
-		if r.laneSize(id) >= size {
+		if size == 0 || r.lanes.HasAtLeast(id, size) {
 			noteIfWhole()
 			continue
 		}

@@ -609,7 +609,8 @@ func (x *Hello) GetIncarnations() []uint64 {
 // It is answered with lanes, retired, blob_summaries, dropped and genesis.
 type Inventory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cold          bool                   `protobuf:"varint,1,opt,name=cold,proto3" json:"cold,omitempty"` // the caller is catching up, and too few replicas have kept running to vouch for the disks
+	Cold          bool                   `protobuf:"varint,1,opt,name=cold,proto3" json:"cold,omitempty"`       // the caller is catching up, and too few replicas have kept running to vouch for the disks
+	Routine       bool                   `protobuf:"varint,2,opt,name=routine,proto3" json:"routine,omitempty"` // a lane that is still growing may be listed with an earlier head
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,11 +652,19 @@ func (x *Inventory) GetCold() bool {
 	return false
 }
 
+func (x *Inventory) GetRoutine() bool {
+	if x != nil {
+		return x.Routine
+	}
+	return false
+}
+
 // Survey asks for the state of some lanes, and may fence them first. It is answered with lanes, one for each item.
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*Survey_Item         `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // if not 0, the replica also signs a report for this epoch, provided that it is the open one
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`     // if not 0, the replica also signs a report for this epoch, provided that it is the open one
+	Routine       bool                   `protobuf:"varint,3,opt,name=routine,proto3" json:"routine,omitempty"` // as in an Inventory; nothing is then fenced or reported
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +711,13 @@ func (x *Survey) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Survey) GetRoutine() bool {
+	if x != nil {
+		return x.Routine
+	}
+	return false
 }
 
 // Hold asks the replica to copy the records that it lacks under some heads.
@@ -1893,12 +1909,14 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bhandover\x18\x1e \x01(\v2\x16.tapseal.lane.HandoverH\x00R\bhandoverB\x06\n" +
 	"\x04kind\"+\n" +
 	"\x05Hello\x12\"\n" +
-	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"\x1f\n" +
+	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"9\n" +
 	"\tInventory\x12\x12\n" +
-	"\x04cold\x18\x01 \x01(\bR\x04cold\"\xb1\x01\n" +
+	"\x04cold\x18\x01 \x01(\bR\x04cold\x12\x18\n" +
+	"\aroutine\x18\x02 \x01(\bR\aroutine\"\xcb\x01\n" +
 	"\x06Survey\x12/\n" +
 	"\x05items\x18\x01 \x03(\v2\x19.tapseal.lane.Survey.ItemR\x05items\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x1a`\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aroutine\x18\x03 \x01(\bR\aroutine\x1a`\n" +
 	"\x04Item\x12(\n" +
 	"\x04lane\x18\x01 \x01(\v2\x14.tapseal.lane.LaneIDR\x04lane\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\bR\x05fence\x12\x18\n" +

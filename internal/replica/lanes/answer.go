@@ -57,6 +57,7 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 	case out.Diverged:
 		return &pb.Ack{Status: pb.Ack_DIVERGED}, nil
 	case !out.Held:
+		inc.lagging.Store(true)
 		sleep.Wake(inc.behind)
 		return &pb.Ack{Status: pb.Ack_BEHIND, Size: out.Have}, nil
 	}
@@ -125,7 +126,7 @@ func (inc *incarnation) answer(ctx context.Context, from int, q *pb.Question) (a
 		if q.Inventory.GetCold() && !a.CaughtUp {
 			inc.cold.Store(true) // By the time that this replica asks, the caller will seem to have been running.
 		}
-		inc.serveInventory(a)
+		inc.serveInventory(q.Inventory.GetRoutine(), a)
 	case *pb.Question_Survey:
 		err = inc.serveSurvey(ctx, q.Survey, a)
 	case *pb.Question_Hold:
@@ -151,12 +152,17 @@ func (inc *incarnation) answer(ctx context.Context, from int, q *pb.Question) (a
 }
 
 // serveInventory lists all that this replica holds.
-func (inc *incarnation) serveInventory(a *pb.Answer) {
+func (inc *incarnation) serveInventory(routine bool, a *pb.Answer) {
 	// Genesis says that this disk has lost nothing, and must be read before the list is made. Otherwise this replica
 	// could finish catching up in between, and send an incomplete list that is marked as a sound disk's.
 	a.Genesis = inc.isWhole()
 	for _, id := range inc.logStore.Lanes() {
-		state, _ := inc.logStore.Lane(id)
+		var state logstore.State
+		if routine {
+			state = inc.logStore.Glance(id)
+		} else {
+			state, _ = inc.logStore.Lane(id)
+		}
 		a.Lanes = append(a.Lanes, wireState(state))
 	}
 	for _, id := range inc.logStore.Retired() {

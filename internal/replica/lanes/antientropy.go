@@ -16,13 +16,24 @@ import (
 // inventory, the list of all that it holds, and fetches whatever is missing here. Catching up (join.go) and
 // cutting an epoch (cut.go) copy records with the same functions.
 
+// routineInventory spares both ends the signatures of busy lanes' latest heads, whose records the taps are sending anyway.
+var routineInventory = &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Inventory{Routine: true}}}
+
 // antiEntropy copies from the other replicas whatever this one lacks, and repairs its damaged tiles. A ready replica
 // runs it about once a second. Safety does not depend on it, but it brings every record back to a full set of copies.
 func (inc *incarnation) antiEntropy(ctx context.Context) error {
 	var errs []error
 	correctNumber := inc.numberCorrector()
-	for r := range inc.ask(ctx, inc.others(), inventory, shortTimeout) {
+	question := routineInventory
+	if inc.lagging.Swap(false) {
+		question = inventory
+	}
+	for r := range inc.ask(ctx, inc.others(), question, shortTimeout) {
 		correctNumber(r)
+		r.Lanes = slices.DeleteFunc(r.Lanes, func(l *pb.Lane) bool {
+			states, err := parseStates([]*pb.Lane{l})
+			return err == nil && inc.logStore.Covers(&states[0])
+		})
 		states, err := inc.mergeInventory(r)
 		if err == nil {
 			err = inc.copyMissing(ctx, r, states, inc.pickAFew)

@@ -146,14 +146,15 @@ func (inc *incarnation) silences(ctx context.Context, lanes []wire.LaneID) (atLe
 	for i, id := range lanes {
 		edges[i].Previous.Lane = id
 	}
-	nth := inc.accord().Overlap() - 1
-	replies := inc.poll(ctx, edges, shortTimeout, func(replies []reply) bool { return inc.isMajority(len(replies)) })
+	q, nth := survey(0, edges), inc.accord().Overlap()-1
+	q.GetSurvey().Routine = true
+	replies := inc.poll(ctx, q, shortTimeout, func(replies []reply) bool { return inc.isMajority(len(replies)) })
 	if !inc.isMajority(len(replies)) {
 		return nil, nil, ErrNoMajority
 	}
 	shortest, second := nthSilences(replies, 0, shortestSilence), nthSilences(replies, nth, shortestSilence)
 	if !slices.EqualFunc(shortest, second, func(x, y time.Duration) bool { return y-x < silencesAgreeWithin }) {
-		all := inc.poll(ctx, edges, stragglerTimeout, func([]reply) bool { return false })
+		all := inc.poll(ctx, q, stragglerTimeout, func([]reply) bool { return false })
 		if len(all) > len(replies) {
 			replies = all
 		}
@@ -172,9 +173,9 @@ func longestSilence(l *pb.Lane) time.Duration {
 
 // poll surveys the ready replicas until enough returns true for their replies, or no more come. It ignores incarnation numbers,
 // so it proves nothing about what is durable.
-func (inc *incarnation) poll(ctx context.Context, edges []Edge, timeout time.Duration, enough func([]reply) bool) (replies []reply) {
-	for r := range inc.ask(ctx, inc.everyone(), survey(0, edges), timeout) {
-		if !r.CaughtUp || len(r.Lanes) != len(edges) {
+func (inc *incarnation) poll(ctx context.Context, q *pb.Question, timeout time.Duration, enough func([]reply) bool) (replies []reply) {
+	for r := range inc.ask(ctx, inc.everyone(), q, timeout) {
+		if !r.CaughtUp || len(r.Lanes) != len(q.GetSurvey().Items) {
 			continue
 		}
 		replies = append(replies, r)
@@ -245,7 +246,11 @@ func (inc *incarnation) serveSurvey(ctx context.Context, q *pb.Survey, a *pb.Ans
 	surveyed := map[wire.LaneID]logstore.State{}
 	for _, item := range q.Items {
 		id := parseID(item.Lane)
-		surveyed[id] = inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: item.Fence && !refused[id]})
+		if q.Routine && report == nil {
+			surveyed[id] = inc.logStore.Glance(id)
+		} else {
+			surveyed[id] = inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: item.Fence && !refused[id]})
+		}
 		l := wireState(surveyed[id])
 		if inc.mayBeSilent(id) {
 			silence, unheard := inc.silence(id)

@@ -43,7 +43,7 @@ func (inc *incarnation) groundlessFences(ctx context.Context, items []*pb.Survey
 		return nil
 	}
 	limit := inc.SilenceLimit()
-	inc.poll(ctx, edges, groundsTimeout, func(replies []reply) bool {
+	inc.poll(ctx, survey(0, edges), groundsTimeout, func(replies []reply) bool {
 		for i, e := range edges {
 			if inc.justifyFence(replies, i, limit) {
 				delete(groundless, e.Previous.Lane)
@@ -76,8 +76,7 @@ func (inc *incarnation) justifyFence(replies []reply, lane int, limit time.Durat
 // mayBeSilent reports whether a lane has begun, so that its silence can be measured. A liar could otherwise have a
 // tap's future lanes found silent, and fenced, before the tap opens them.
 func (inc *incarnation) mayBeSilent(id wire.LaneID) bool {
-	state, _ := inc.logStore.Lane(id)
-	return !inc.checksGrounds() || state.Head.Size > 0 || inc.Claimed(id)
+	return !inc.checksGrounds() || inc.logStore.Size(id) > 0 || inc.Claimed(id)
 }
 
 func (inc *incarnation) isFenced(id wire.LaneID) bool {

@@ -89,6 +89,7 @@ type incarnation struct {
 
 	shares     shares
 	wantsSweep atomic.Bool
+	lagging    atomic.Bool // a tap's batch has not followed on from its lane, since the last round of anti-entropy
 
 	predecessor predecessor             // set by open, and then constant
 	redeemed    atomic.Pointer[pb.Stop] // set by resumeInPair

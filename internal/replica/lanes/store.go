@@ -268,6 +268,12 @@ func (s *Store) Head(id wire.LaneID) (wire.Head, error) {
 	return state.Head, nil
 }
 
+// HasAtLeast reports whether this replica has so many records of a lane, taking the tap's latest head on trust.
+func (s *Store) HasAtLeast(id wire.LaneID, records uint64) bool {
+	inc, err := s.ready()
+	return err == nil && inc.logStore.Size(id) >= records
+}
+
 // Sizes returns how many records this replica has of each lane, or nil if it is not ready. Some may not be synced yet.
 func (s *Store) Sizes() map[wire.LaneID]uint64 {
 	inc, err := s.ready()

@@ -99,6 +99,10 @@ type lane struct {
 
 	earlier []wire.Head // the heads before Head, back to one that is verified; empty if Head is (unverified.go)
 	suspect bool        // its tap has sent an unsigned head
+	glanced uint64      // the size of Head at the last call of Glance
+
+	recent [2 * maxUnverified]recentHead // a ring of the last values of Head
+	heads  uint64                        // how many have gone into it
 }
 
 // Sync returns once every change made so far is durable.
@@ -285,6 +289,7 @@ func (s *Store) apply(l *lane, e *entry) error {
 			l.Head = wire.Head{Lane: l.id} // no head may pass End, and End has yet to be checked against the records
 		}
 	case tailEntry:
+		clear(l.recent[:])
 		var err error
 		if tree, err = tree.Resume(e.at, e.data); err != nil {
 			return err
@@ -309,6 +314,8 @@ func (s *Store) setTree(l *lane, tree tile.Tree, head *wire.Head) error {
 	l.tree = tree
 	if head != nil {
 		l.Head = *head
+		l.recent[l.heads%uint64(len(l.recent))] = recentHead{head.Size, head.Root}
+		l.heads++
 	}
 	l.unsynced = append(l.unsynced, saved...)
 	return nil

@@ -69,3 +69,40 @@ func (s *Store) lock(id wire.LaneID) *lane {
 	s.settle(l)
 	return l
 }
+
+// Size returns how many records a lane has. Unlike the size of its head, that may yet fall.
+func (s *Store) Size(id wire.LaneID) uint64 {
+	l := s.lockUnsettled(id)
+	defer l.mu.Unlock()
+	return l.Head.Size
+}
+
+// Glance is like [Store.Lane], but verifies nothing while the lane is growing. It then gives the last head that was verified.
+func (s *Store) Glance(id wire.LaneID) State {
+	l := s.lockUnsettled(id)
+	defer l.mu.Unlock()
+	if l.Head.Size == l.glanced {
+		s.settle(l)
+	}
+	l.glanced = l.Head.Size
+	state := l.State
+	if len(l.earlier) > 0 {
+		state.Head = l.earlier[0]
+	}
+	return state
+}
+
+// Covers reports whether it is plain at a glance that another replica's state of a lane has nothing that this one lacks.
+func (s *Store) Covers(other *State) bool {
+	l := s.lockUnsettled(other.Head.Lane)
+	defer l.mu.Unlock()
+	size := other.Head.Size
+	had := 0 < size && size <= l.Head.Size && slices.Contains(l.recent[:], recentHead{size, other.Head.Root})
+	return had && !l.suspect && other.End == nil && !other.Fenced && other.Pruned <= l.Pruned
+}
+
+// A recentHead is one that a lane has lately had. A busy lane has moved on by the time that another replica lists it.
+type recentHead struct {
+	size uint64
+	root wire.Hash
+}

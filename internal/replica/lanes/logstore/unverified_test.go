@@ -50,6 +50,42 @@ func TestFewHeadsAreVerifiedButEveryOneThatIsShown(t *testing.T) {
 	}
 }
 
+func TestAGlanceShowsOnlyVerifiedHeadsAndCatchesUpOnceTheLaneRests(t *testing.T) {
+	_, s, w := begun(t, 1)
+	first := *w.head()
+	must(t, w.commit(s, 1))
+	second := *w.head()
+	w.forges = true
+	must(t, w.commit(s, 1))
+	forged := *w.head()
+	if head := s.Glance(w.lane).Head; head != first {
+		t.Errorf("a growing lane shows the head at %d", head.Size)
+	}
+	if head := s.Glance(w.lane).Head; head != second {
+		t.Errorf("a resting lane shows the head at %d", head.Size)
+	}
+	if s.Covers(&State{Head: forged}) {
+		t.Error("the lane still covers a head from which it was cut back")
+	}
+}
+
+func TestALaneCoversItsRecentHeadsAndNoOtherHistory(t *testing.T) {
+	_, s, w := begun(t, 1)
+	earlier := *w.head()
+	must(t, w.commit(s, 5))
+	rival, later := earlier, *w.head()
+	rival.Root[0]++
+	later.Size++
+	for i, other := range []State{
+		{Head: earlier}, {Head: *w.head()},
+		{Head: rival}, {Head: later}, {Head: earlier, Flags: Flags{Fenced: true}}, {Head: earlier, Flags: Flags{Pruned: 1}},
+	} {
+		if s.Covers(&other) != (i < 2) {
+			t.Errorf("state %d is misjudged", i)
+		}
+	}
+}
+
 func TestAnUnsignedHeadIsNeverShownAndCostsNoSignedOne(t *testing.T) {
 	for run := range 200 {
 		d, s, w := begun(t, 1+run%5)
