@@ -42,8 +42,14 @@ type sender struct {
 // An average follows some delays, for the gateway to choose the length of its rounds by. One goroutine at a time may add to it.
 type average struct{ atomic.Int64 }
 
-func (a *average) add(d time.Duration) { a.Add((int64(min(d, time.Second)) - a.Load()) / 8) }
-func (a *average) get() time.Duration  { return time.Duration(a.Load()) }
+// add begins with its first delay, since a gateway would take a start from 0 for the quickest that is possible.
+func (a *average) add(d time.Duration) {
+	d = min(d, time.Second)
+	a.CompareAndSwap(0, int64(d))
+	a.Add((int64(d) - a.Load()) / 8)
+}
+
+func (a *average) get() time.Duration { return time.Duration(a.Load()) }
 
 // introduce tells the gateway which connection this is.
 func (c *conn) introduce() {

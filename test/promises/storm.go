@@ -69,7 +69,7 @@ var kinds = []kind{
 
 // failpoints lists the product's failpoints, except "fence". A replica reaches that one only
 // after a tap has gone silent, so faults of their own aim at it.
-var failpoints = []string{"release", "seal", "tally", "cosign", "accept", "draw", "reveal", "admit", "vote", "drop", "freeze", "archive", "prune"}
+var failpoints = []string{"release", "seal", "tally", "cosign", "accept", "draw", "reveal", "admit", "vote", "drop", "freeze", "archive", "prune", "early"}
 
 // needsBuild lists the kinds that need the failpoints, the clock or the failing system calls of [rig.Build].
 var needsBuild = []string{

@@ -200,7 +200,7 @@ func (c *conn) beginFlush(r round) {
 		p := pendingFrame{number: f.frames, flushed: r.start, due: due, terms: c.self.Accord().AmendmentCount()}
 		p.early = r.sendsEarly(n, size)
 		p.confirmed = c.writer.BeginFrame(&f.last)
-		p.stored, p.size = p.confirmed.Pending(), size
+		p.stored, p.size, p.queued = p.confirmed.Pending(), size, time.Now()
 		f.pending = append(f.pending, p)
 		if len(pieces) > 0 {
 			c.retention.Flush() // The vaults can work on this one meanwhile.
@@ -214,7 +214,6 @@ func (c *conn) encodeLast() {
 	f := &c.flusher
 	p := &f.pending[len(f.pending)-1]
 	p.data, p.prompts = canon.Append(make([]byte, 0, p.size+12), f.last.Code), f.last.PromptTokens()
-	p.encoded = time.Now()
 	c.observeEncoded(p.flushed)
 }
 

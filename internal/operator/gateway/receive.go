@@ -86,6 +86,9 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 		c.renew.Store(msg.Renew)
 		sleep.Wake(c.framesDue)
 	}
+	if c.owesBegun() {
+		sleep.Wake(c.outbox.changed)
+	}
 	c.writer.CompressRequests()
 	return nil
 }

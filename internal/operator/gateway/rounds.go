@@ -61,6 +61,9 @@ func (g *gateway) awaitRound(atNextStart bool) round {
 		rs.accord, rs.links = a, len(a.Directory().StayingNames(wire.Tap))
 	}
 	r := rs.choose(now)
+	if r.length > shortRound {
+		g.retention.SaveTime()
+	}
 	r.least = shortRound * time.Duration(link.FrameWeight(a.Limits().Schedule))
 	step := r.length
 	if r.least > shortRound { // A link's rounds then begin at other times than the gateway's.
@@ -106,10 +109,8 @@ func (r round) lengthFor(queue time.Duration) time.Duration {
 // tap a copy of each answer's state. It saves the time in which the tap hashes the frame.
 func (r round) sendsEarly(pieces, size int) bool {
 	weight := size + pieceWeight*pieces
-	return sendEarly && (weight > 512<<10 || weight > 2*largeFlush && !r.thrifty)
+	return weight > 512<<10 || weight > 2*largeFlush && !r.thrifty
 }
-
-const sendEarly = false
 
 // A roundLength grows at once, and shrinks by half after each settling time in which it was longer than needed.
 type roundLength struct {
@@ -142,11 +143,12 @@ type congestion struct {
 func (c *congestion) note(wait time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.quickest += c.quickest >> 14 // so that it follows nodes which have moved further off
-	if c.quickest == 0 || wait < c.quickest {
+	if c.quickest == 0 {
 		c.quickest = max(wait, 1)
 	}
-	c.excess = smoothed(c.excess, wait-c.quickest)
+	c.quickest += c.quickest >> 14                                   // so that it follows nodes which have moved further off
+	c.quickest = max(min(c.quickest, wait), c.quickest-c.quickest/8) // and no single measurement decides it
+	c.excess = smoothed(c.excess, max(wait-c.quickest, 0))
 }
 
 func (c *congestion) read() (quickest, excess time.Duration) {
@@ -158,6 +160,7 @@ func (c *congestion) read() (quickest, excess time.Duration) {
 // tapLag is what a tap has said of its own queue, and of the replicas'. It is safe for concurrent use.
 type tapLag struct {
 	commits congestion
+	commit  atomic.Uint32 // the latest of those, which many messages repeat
 	behind  atomic.Int64
 	heard   atomic.Int64 // when, in nanoseconds since 1970
 }
@@ -165,7 +168,8 @@ type tapLag struct {
 func (l *tapLag) note(m *linkpb.Message) {
 	l.behind.Store(int64(m.BehindUs) * int64(time.Microsecond))
 	l.heard.Store(time.Now().UnixNano())
-	if m.CommitUs > 0 {
+	repeated := l.commit.Swap(m.CommitUs) == m.CommitUs
+	if m.CommitUs > 0 && !repeated {
 		l.commits.note(time.Duration(m.CommitUs) * time.Microsecond)
 	}
 }

@@ -87,6 +87,7 @@ func TestATapsQueueAndItsReplicasLengthenItsRoundsForASecond(t *testing.T) {
 		lag.note(&linkpb.Message{BehindUs: 2000, CommitUs: 30_000})
 		well := length(time.Now())
 		for range 100 {
+			m.CommitUs++
 			lag.note(m)
 		}
 		if behind, later := length(time.Now()), length(time.Now().Add(2*settling)); well != shortRound || behind != longRound || later != shortRound {

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
@@ -32,7 +34,7 @@ type pendingFrame struct {
 	data      []byte        // encoded for the tap
 	prompts   []uint32      // see [link.Frame.PromptTokens]
 	flushed   time.Time     // when its flush began
-	encoded   time.Time     // when its shards had left
+	queued    time.Time     // when its shards were
 	due       time.Time     // as in conn
 	gather    time.Duration // how seldom the tap should send requests, or 0
 	confirmed *retention.Confirmation
@@ -47,6 +49,8 @@ type pendingFrame struct {
 // An outbox has the frames whose confirmation the tap has yet to get. It is safe for concurrent use.
 type outbox struct {
 	changed chan struct{} // has a value when something may be ready to send
+	begun   atomic.Uint64 // conn.begun, as the tap was last told it
+	sent    atomic.Int64  // when, in nanoseconds since 1970
 
 	mu      sync.Mutex
 	frames  []pendingFrame // oldest first
@@ -148,7 +152,7 @@ func (s *sender) sendFrames(ctx context.Context) error {
 	for {
 		f, data, word := s.outbox.take()
 		if !data && !word {
-			return nil
+			return s.reportBegun()
 		}
 		m := new(linkpb.Message)
 		if data {
@@ -165,8 +169,27 @@ func (s *sender) sendFrames(ctx context.Context) error {
 		}
 		if err := s.post(m); err != nil {
 			return err
+		} else if m.Early {
+			failpoint.At("early")
 		}
 	}
+}
+
+// owesBegun reports whether the tap may soon take the gateway for slow, only because no message has said which requests it
+// has begun. That happens if an engine takes long over its first tokens. While frames wait for the vaults, it is slow.
+func (c *conn) owesBegun() bool {
+	if c.begun.Load()-c.outbox.begun.Load() < 2 || time.Since(time.Unix(0, c.outbox.sent.Load())) < 2*longRound {
+		return false
+	}
+	frames, _ := c.outbox.waiting()
+	return frames == 0
+}
+
+func (s *sender) reportBegun() error {
+	if !s.owesBegun() {
+		return nil
+	}
+	return s.post(new(linkpb.Message))
 }
 
 // addWord adds what goes with the word that a frame, or a renewal, has been confirmed.
@@ -181,7 +204,7 @@ func (s *sender) addWord(m *linkpb.Message, f *pendingFrame) {
 	m.Behind = s.tooLate(f.due)
 	s.observeRetained(f.flushed)
 	if f.stored {
-		s.rounds.vaults.note(s.used.Sub(f.encoded))
+		s.rounds.vaults.note(s.used.Sub(f.queued))
 	}
 	if f.gather > 0 {
 		s.gather, s.gatherUntil = f.gather, s.used.Add(settling)
@@ -207,7 +230,8 @@ func (s *sender) look() error {
 	}
 	unused, accepted := time.Since(s.used) > unusedAfter && s.isIdleFallback(), s.takeAccepted()
 	s.skip--
-	if len(accepted) == 0 && s.skip >= 0 && s.unused == unused && s.refusing == (s.ready() != nil) && bytes.Equal(s.lacks, s.engines.lacks()) {
+	if len(accepted) == 0 && s.skip >= 0 && !s.owesBegun() &&
+		s.unused == unused && s.refusing == (s.ready() != nil) && bytes.Equal(s.lacks, s.engines.lacks()) {
 		return nil
 	}
 	return s.post(&linkpb.Message{Unused: unused, Accepted: accepted})
@@ -221,6 +245,8 @@ func (s *sender) post(m *linkpb.Message) error {
 		s.skip += int(link.UnusedPause / link.HeartbeatInterval)
 	}
 	m.Refusing, m.Capacity, m.Lacks, m.Begun, m.TakesSeeds = s.refusing, s.capacity, s.lacks, s.begun.Load(), s.takesSeeds()
+	s.outbox.begun.Store(m.Begun)
+	s.outbox.sent.Store(s.sent.UnixNano())
 	if s.sent.Before(s.gatherUntil) { // Requests cost much less in a bunch than one by one.
 		m.GatherMs = uint32(s.gather.Milliseconds())
 	}
