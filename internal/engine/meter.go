@@ -128,7 +128,7 @@ func (m *meter) add(x *link.Exchange, e measurement) {
 func (m *meter) measure(x *link.Exchange, emit func(*link.Piece)) func(*link.Piece) {
 	e := measurement{began: time.Now()}
 	return func(p *link.Piece) {
-		if e.first.IsZero() && (p.Profile != wire.Hash{} || p.Finish.Complete()) {
+		if (p.Profile != wire.Hash{} || p.Finish.Complete()) && e.first.IsZero() { // in this order, since e is not in the cache
 			e.first = time.Now()
 		}
 		if p.Finish != wire.Open {
