@@ -88,8 +88,8 @@ func (t *Transcript) count(p *Piece) (profile []byte) {
 // next token. In a tight loop of these the misses overlap. The result means nothing.
 //
 //go:noinline
-func (t *Transcript) Prefetch(p *Piece) int {
-	return int(t.text[0]+t.text[64]+t.meta[20]+t.meta[84]+t.meta[107]) + len(p.Text) + int(p.Finish)
+func (t *Transcript) Prefetch() int {
+	return int(t.text[0] + t.text[64] + t.meta[20] + t.meta[84] + t.meta[107])
 }
 
 // Extent returns how much of the answer has been added.

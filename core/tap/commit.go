@@ -42,7 +42,7 @@ type commit struct {
 	size        int64       // its share of conn.room
 	admitted    uint64      // the lane's highest exchange number when the frame was recorded
 	oldest      uint64      // and [session.oldestOpen] just before
-	index, end  uint64      // its records are [index, end) in the lane; a frame record comes first
+	end         uint64      // the lane's size after its records
 	frame       link.Frame  // with no pieces, for a connection's end
 	exchanges   []*exchange // one for each piece, or all that were open when the connection ended
 	pieces      []hashedPiece
@@ -55,8 +55,9 @@ type commit struct {
 
 	arenas   [][]byte // the bytes of the parts, in one for each range of leaves
 	receipts wire.Tree
-	order    []int        // the piece of each of its leaves
-	release  wire.Release // what the receipts share; see signRelease
+	order    []int         // the piece of each of its leaves; handOver reuses it
+	basis    *releaseBasis // nil if it has no receipts
+	release  wire.Release  // signed; see signRelease
 }
 
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
@@ -183,7 +184,7 @@ func (c *conn) appendFrame(m *commit) (ends bool) {
 	if worked && frame.Size > 0 && m.quiet { // Idle work never shares a repeat's record, so it must not save one here.
 		records = slices.Insert(records, 1, wire.Record{Kind: wire.HeartbeatRecord})
 	}
-	m.index, m.end = c.record(records, false)
+	m.place(c.record(records, false))
 	s.records = records
 	if worked { // Replace finished idle work at once. What the gateway refused waits for maintain, or the tap could spin.
 		c.renewSeeds()
@@ -204,9 +205,6 @@ func (m *commit) hash(nonce, endNonce wire.Nonce, extra uint32) (size uint32) {
 	}
 	m.tree = wire.BuildTree(len(m.slots)+1, m.tree, inParts, func(leaves []wire.Hash, from int) {
 		slots := m.slots[from:min(from+len(leaves), len(m.slots))]
-		for _, slot := range slots {
-			m.exchanges[slot.Piece].transcript.Prefetch(&m.frame.Pieces[slot.Piece])
-		}
 		h := link.NewHasher()
 		for i, slot := range slots {
 			p, transcript := &m.frame.Pieces[slot.Piece], &m.exchanges[slot.Piece].transcript
@@ -245,6 +243,7 @@ func (c *conn) check(m *commit) error {
 		if x.checked == f.Number {
 			return errors.New("a frame has two pieces of one exchange")
 		}
+		x.prefetch()
 		x.checked = f.Number
 	}
 	for i, x := range m.exchanges {
@@ -261,6 +260,13 @@ func (c *conn) check(m *commit) error {
 		f.Pieces[i].Cached = x.shownCached(&f.Pieces[i])
 	}
 	return nil
+}
+
+// prefetch reads what prepare will use of an exchange: see fetchedTogether. The result means nothing.
+//
+//go:noinline
+func (x *exchange) prefetch() int {
+	return x.transcript.Prefetch() + int(x.unitWork+x.length.alone+uint64(x.repetition.size)+uint64(x.counts.pieces))
 }
 
 // disconnect records the end of the connection, and of every exchange still open on it. The commit that
@@ -290,7 +296,7 @@ func (c *conn) disconnect() *commit {
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
 		before := s.counters.Exchanges
 		records = append(records, wire.Record{Kind: wire.DisconnectRecord, Conn: c.number, Frame: c.frames})
-		m.index, m.end = c.record(records, true)
+		m.place(c.record(records, true))
 		s.quota.add(time.Now(), wire.Totals{Exchanges: s.counters.Exchanges - before})
 		s.announce(c)
 	}

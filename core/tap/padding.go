@@ -129,12 +129,12 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 		allowed := c.padding.key != nil && p.Finish.Complete() && c.padding.limiter.AllowN(now, 1)
 		switch {
 		case c.padding.key == nil:
-		case !p.Finish.Complete() && (p.Size() < 1<<10 || x.isSeed() || x.call.Streamed()):
+		case !p.Finish.Complete() && (p.Size() < 1<<10 || x.isSeed() || x.streamed):
 		case !p.Finish.Complete(): // some of many embeddings
 			largestUnpadded = max(largestUnpadded, p.Size())
 		case !allowed:
 			largestUnpadded = max(largestUnpadded, p.Size())
-		case last < l.alone && !x.call.Streamed(): // the rest of them
+		case last < l.alone && !x.streamed: // the rest of them
 			l.padded, largestUnpadded = true, max(largestUnpadded, p.Size())
 		case 2*last < l.alone:
 			l.padded, l.hold = true, true
@@ -187,7 +187,7 @@ func (c *conn) noiseBytes(l *length) uint64 {
 // evenSize returns the size that a piece is recorded with. Log-probabilities hold their tokens' own bytes, so the sizes
 // of a stream's pieces would confirm a guess of its text. Each of its tokens therefore gets the same room.
 func (x *exchange) evenSize(p *link.Piece) uint32 {
-	if x.isSeed() || x.call.Shape.Reported == 0 || !x.call.Streamed() {
+	if !x.reportsLogprobs || !x.streamed {
 		return p.Size()
 	}
 	const perReported = 40 // bytes in a note, for a token of 22
@@ -345,7 +345,7 @@ func (x *exchange) paddedTokens() uint64 {
 	each := 2 + 8*uint64(x.call.Shape.Reported)
 	if x.call.Shape.OnlyNumbers {
 		return 1
-	} else if x.call.Streamed() {
+	} else if x.streamed {
 		each = max(each, uint64(wire.Padded(1)))
 	}
 	return wire.PowerOfTwo(wire.PowerOfTwo(x.length.alone) / each)
@@ -372,7 +372,7 @@ func (x *exchange) countDelivered(finish wire.FinishReason) uint64 {
 // leastDelivered returns the least that an answer's padded length usually stands for, but no more than its bytes.
 func (x *exchange) leastDelivered(bytes uint64) uint64 {
 	switch padded := wire.PowerOfTwo(x.length.alone); {
-	case !x.call.Streamed():
+	case !x.streamed:
 		return min(bytes, padded/2-wire.UsageSize)
 	case bytes >= padded/4: // Its frames had several tokens each, which their sizes show anyway.
 		return padded / 4

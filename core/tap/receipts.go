@@ -3,6 +3,7 @@ package tap
 import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/tap/answer"
@@ -15,7 +16,8 @@ import (
 // encode turns each of m's pieces into the bytes that its client will get, and builds the tree of their receipts. It
 // returns the nonce by which m's record commits that tree. It adds to undo, unless that is nil.
 func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
-	var blind wire.Hash
+	basis := new(releaseBasis)
+	blind := &basis.blind
 	cryptorand.Read(blind[:])
 	m.order = m.order[:0]
 	for i, x := range m.exchanges {
@@ -52,17 +54,37 @@ func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 				saved, undo[i].encoded = &undo[i].response, true
 			}
 			*arena = x.response.Encode(h, *arena, &hashed.part, p, saved)
-			x.response.Leaf(h, &leaves[leaf], &hashed.part, &blind)
+			x.response.Leaf(h, &leaves[leaf], &hashed.part, blind)
 		}
 		h.Close()
 	})
-	m.release = wire.Release{Lane: s.id, Tag: s.tag, Pieces: uint32(len(m.order)), Root: m.receipts.Root()}
-	return m.release.Nonce()
+	m.basis, basis.release = basis, wire.Release{Lane: s.id, Tag: s.tag, Pieces: uint32(len(m.order)), Root: m.receipts.Root()}
+	return basis.release.Nonce()
 }
 
 // hasReceipts reports whether the exchange has a client, whose request was admitted.
 func (x *exchange) hasReceipts() bool {
 	return !x.isSeed() && (x.scheduled == nil || x.scheduled.refusal == nil)
+}
+
+// A releaseBasis is what the receipts of a frame or a tick share. It never changes once its record has been appended.
+type releaseBasis struct {
+	release wire.Release // unsigned, and with its index not masked
+	blind   wire.Hash
+}
+
+// soFar is what a receipt needs, for the text that a stream's client has got, in case it gets no more.
+type soFar struct {
+	*releaseBasis
+	length uint64
+	leaf   uint32
+	path   []wire.Hash
+}
+
+// cover makes f that of piece i, which does not end its answer. f shares no memory with m that will be reused.
+func (f *soFar) cover(m *commit, i int) {
+	p := &m.pieces[i]
+	*f = soFar{m.basis, p.part.Coverage.Length, p.leaf, m.receipts.AppendPath(f.path[:0], int(p.leaf))}
 }
 
 // receipts is the memory in which a commit's receipts are written, one after another.
@@ -71,33 +93,33 @@ type receipts struct {
 	line []byte
 }
 
+var receiptMemory = sync.Pool{New: func() any { return new(receipts) }}
+
 // of returns the encoded receipt of piece i. The next call overwrites it.
 func (r *receipts) of(s *session, m *commit, i int) []byte {
 	s.signRelease(m)
-	m.fillReceipt(&r.Receipt, s, i)
-	r.Release, r.Preamble = m.release, m.exchanges[i].soFar.Preamble
-	if x := m.exchanges[i]; x.vouched && r.Finish == wire.Open { // A client checks the first, and saves the last.
+	x, p := m.exchanges[i], &m.pieces[i]
+	r.Release, r.Leaf, r.Path = m.release, p.leaf, m.receipts.AppendPath(r.Path[:0], int(p.leaf))
+	r.Vouchers, r.Preamble, r.Coverage = s.vouchers, x.preamble, p.part.Coverage
+	if x.vouched && r.Finish == wire.Open { // A client checks the first, and saves the last.
 		r.Vouchers = nil
-	} else {
-		x.vouched = true
 	}
-	r.line = r.Append(r.line[:0])
+	x.vouched, r.line = true, r.Append(r.line[:0])
 	return r.line
 }
 
-// fillReceipt makes r the receipt of piece i, but for its preamble, and with a release that [session.sign] has yet to
-// finish. r shares no memory with m.
-func (m *commit) fillReceipt(r *wire.Receipt, s *session, i int) {
-	p := &m.pieces[i]
-	r.Release, r.Leaf, r.Path = m.release, p.leaf, m.receipts.AppendPath(r.Path[:0], int(p.leaf))
-	r.Release.Index, r.Vouchers, r.Coverage = m.index, s.vouchers, p.part.Coverage
+// place notes where m's records are in the lane.
+func (m *commit) place(index, end uint64) {
+	m.end = end
+	if m.basis != nil {
+		m.basis.release.Index = index
+	}
 }
 
-// signRelease signs m.release, unless that has been done or m has no receipts.
+// signRelease makes m.release, unless that has been done or m has no receipts.
 func (s *session) signRelease(m *commit) {
-	if m.release.Signer == "" && m.release.Pieces > 0 {
-		m.release.Index = m.index
-		m.release = s.sign(m.release)
+	if m.release.Signer == "" && m.basis != nil {
+		m.release = s.sign(m.basis.release)
 	}
 }
 
@@ -111,7 +133,10 @@ func (s *session) sign(r wire.Release) wire.Release {
 
 // ReceiptSoFar is for [answer.Receipts]. Its record is committed already, so it needs no replica.
 func (x *exchange) ReceiptSoFar() []byte {
-	r := x.soFar // It may be needed again, and an index must be masked only once.
-	r.Release = x.session.sign(r.Release)
+	s, f := x.session, &x.soFar
+	r := wire.Receipt{
+		Release: s.sign(f.release), Vouchers: s.vouchers, Leaf: f.leaf, Path: f.path,
+		Preamble: x.preamble, Coverage: wire.Coverage{Blind: f.blind, Length: f.length},
+	}
 	return r.Append(nil)
 }

@@ -17,6 +17,27 @@ import (
 // sealed into an epoch. Afterwards the records are sure to be sealed and open to that
 // epoch's draw, whatever becomes of the tap.
 
+const (
+	// Handing over so many pieces takes about as long as waking the server's loops once more.
+	fewToRelease = 128
+	// A slow stream's state has left the processor's cache by its next token. In a tight loop that only reads the
+	// state of so many, the misses overlap.
+	fetchedTogether = 64
+)
+
+// prefetchForRelease reads what handOver will use. The result means nothing.
+//
+//go:noinline
+func (x *exchange) prefetchForRelease() (sum int) {
+	for i := 0; i < len(x.soFar.path); i += 2 {
+		sum += int(x.soFar.path[i][0])
+	}
+	if !x.isSeed() && x.response.PrefetchForSend() {
+		sum++
+	}
+	return sum
+}
+
 // releaseCommittedFrames is for [lanewriter.Writer.Notify].
 func (s *session) releaseCommittedFrames() {
 	for _, c := range s.liveConns() {
@@ -114,18 +135,33 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	}
 	failpoint.At("release")
 	defer s.released(time.Now())
-	var r receipts
+	r := receiptMemory.Get().(*receipts)
+	defer receiptMemory.Put(r)
 	var delivered uint64
 	// Make two passes, so that the clients who are waiting for their first token are served first. An
 	// exchange's first piece is the one that names a profile.
-	for _, first := range []bool{true, false} {
-		for i, x := range m.exchanges {
-			if first == (m.frame.Pieces[i].Profile != wire.Hash{}) && !x.failed && !x.isSeed() {
-				delivered += x.handOver(m, i, &r)
-			}
+	later := m.order[:0]
+	for i, x := range m.exchanges {
+		if m.frame.Pieces[i].Profile == (wire.Hash{}) {
+			later = append(later, i)
+		} else if !x.failed && !x.isSeed() {
+			delivered += x.handOver(m, i, r)
 		}
+	}
+	if len(later) > fewToRelease {
 		s.writers.Flush()
 	}
+	for some := range slices.Chunk(later, fetchedTogether) {
+		for _, i := range some {
+			m.exchanges[i].prefetchForRelease()
+		}
+		for _, i := range some {
+			if x := m.exchanges[i]; !x.failed && !x.isSeed() {
+				delivered += x.handOver(m, i, r)
+			}
+		}
+	}
+	s.writers.Flush()
 	s.delivered.Add(delivered)
 }
 
@@ -147,7 +183,7 @@ func (x *exchange) handOver(m *commit, i int, r *receipts) uint64 {
 	if x.wantsReceipt(p) {
 		receipt = r.of(x.session, m, i)
 	}
-	if x.response.Send(&hashed.part, p, receipt, func() { m.fillReceipt(&x.soFar, x.session, i) }) {
+	if x.response.Send(&hashed.part, p, receipt, func() { x.soFar.cover(m, i) }) {
 		x.uncounted += uint32(len(p.Text))
 		if !hashed.part.Empty() {
 			x.releases, x.owed = x.releases+1, x.behind && receipt == nil
@@ -162,11 +198,11 @@ func (x *exchange) handOver(m *commit, i int, r *receipts) uint64 {
 // probe could not tell that text from a bypass. A client that has fallen behind is owed them, since they would have
 // it cut off as a slow reader. Probes read at once.
 func (x *exchange) wantsReceipt(p *link.Piece) bool {
-	unsigned := x.call.Unsigned || x.call.Request.Stream && x.session.proxied.Load()
+	unsigned := x.unsigned || x.streamed && x.session.proxied.Load()
 	if unsigned && x.releases%8 == 7 { // not every time, since it takes a system call
 		x.behind = x.call.Behind()
 	}
-	return p.Finish != wire.Open || x.call.EveryRelease || unsigned && len(p.Text) > 0 && !x.behind
+	return p.Finish != wire.Open || x.everyRelease || unsigned && len(p.Text) > 0 && !x.behind
 }
 
 // fail sends the client an error in place of the rest of its answer, and cancels the exchange.

@@ -34,11 +34,12 @@ func newReleaser(t *testing.T) *releaser {
 	s.tap = &tap{self: c.Self("tap-0"), released: func(time.Time) {}}
 	r := &releaser{T: t, session: s, started: make(chan *exchange, 1)}
 	r.url = "http://" + openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
-		x := &exchange{call: call, session: s}
-		x.response.Init(call)
+		x := &exchange{session: s}
+		call.Unsigned = false
+		x.bind(call)
 		h := link.NewHasher()
 		defer h.Close()
-		x.soFar.Preamble, x.response.Receipts, call.Unsigned = x.response.Bind(h, call, c.Accord), x, false
+		x.preamble = x.response.Bind(h, call, c.Accord)
 		x.response.KeepAlive()
 		r.started <- x
 		return func(wire.FinishReason) {}, nil
@@ -55,12 +56,13 @@ func (r *releaser) open() (*exchange, *http.Response) {
 }
 
 func (r *releaser) release(exchanges ...*exchange) {
-	m := &commit{index: uint64(len(r.roots)), exchanges: exchanges, pieces: make([]hashedPiece, len(exchanges))}
+	m := &commit{exchanges: exchanges, pieces: make([]hashedPiece, len(exchanges))}
 	for range exchanges {
 		m.frame.Pieces = append(m.frame.Pieces, link.Piece{Text: []byte("a")})
 	}
 	r.session.encode(m, nil)
-	r.roots = append(r.roots, m.release.Root)
+	m.place(uint64(len(r.roots)), 0)
+	r.roots = append(r.roots, m.basis.release.Root)
 	r.session.handOver(m, nil)
 }
 

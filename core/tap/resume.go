@@ -155,7 +155,7 @@ func (x *exchange) rewind() *link.Exchange {
 		x.profiles = x.profiles[x.named:][:1]
 	}
 	request.Admitted, request.Retrace = x.size > 0 || x.repetition.size > 0, slices.Clone(x.steered)
-	x.promised = request.Admitted || x.call.Streamed() && time.Since(x.admitted) >= keepAliveEvery
+	x.promised = request.Admitted || x.streamed && time.Since(x.admitted) >= keepAliveEvery
 	served := models.profiles[request.Model]
 	x.profiles = slices.DeleteFunc(slices.Clone(x.profiles), func(profile wire.Hash) bool {
 		return len(served) == 0 || !request.Admitted && !slices.Contains(served, profile)

@@ -94,12 +94,15 @@ type session struct {
 // An exchange is one request and its answer. It is open from its admission until its record is
 // appended to the lane, even if its client has gone.
 type exchange struct {
-	// Releasing a piece first reads these five, so they are kept in one cache line.
+	// Releasing a piece first reads the first three groups, so they are kept together.
 	call      *api.Call
 	scheduled *scheduled // nil unless the accord sets a release schedule
 	unitWork  uint64     // only for a seed: the multiply-adds in each of its units
 	failed    bool       // the client got an error in place of a piece, so no later piece may be released; owned by session.handOver
 	resumed   bool       // it has begun again on another connection; see resume.go
+
+	// These copy the call's, to save each token a cache miss.
+	streamed, everyRelease, unsigned, wantsCounts, reportsLogprobs bool
 
 	// Owned by session.handOver.
 	releases   uint32 // how many pieces with text the client has got
@@ -110,14 +113,22 @@ type exchange struct {
 	vouched    bool   // the client has had a receipt with the vouchers
 	keptAlive  uint16 // how many keep-alives have been due
 	attended   uint32 // releases, at the last look for stalled streams
-	counts     counts
 
+	soFar    soFar // guarded by the response's lock, since the server can cut a call at any moment
 	response answer.Writer
 
-	// Guarded by the response's lock, since the server can cut a call at any moment. The preamble never changes.
-	soFar wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned
+	// Owned by the goroutine that runs conn.receive.
+	validator   link.Validator
+	size        uint32 // bytes of output so far; written under session.mu
+	first, last uint64 // the numbers of the frames that hold its first and its latest piece
+	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
+	steered     []byte // see [link.Exchange.Retrace]; nil unless that may be needed
+	progress
+	named  int // which of profiles its answer has
+	counts counts
 
-	number   uint64 // unique in the lane, counting from 1
+	preamble wire.Preamble // of its receipts
+	number   uint64        // unique in the lane, counting from 1
 	session  *session
 	conn     *conn
 	profiles []wire.Hash // those that may answer
@@ -138,16 +149,14 @@ type exchange struct {
 	cancelled  wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 	counted    uint64            // microseconds of its age; see unearned.go
 	withheld   uint64            // of its credit; it is counted only with its record, which padding may hold back
+}
 
-	// Owned by the goroutine that runs conn.receive.
-	validator   link.Validator
-	size        uint32 // bytes of output so far; written under session.mu
-	first, last uint64 // the numbers of the frames that hold its first and its latest piece
-	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
-	named       int    // which of profiles its answer has
-	steered     []byte // see [link.Exchange.Retrace]; nil unless that may be needed
-	wantsCounts bool   // see [api.Call.WantsCounts]; never changes
-	progress
+// bind gives an exchange its call.
+func (x *exchange) bind(call *api.Call) {
+	x.call, x.streamed, x.everyRelease, x.unsigned = call, call.Streamed(), call.EveryRelease, call.Unsigned
+	x.wantsCounts, x.reportsLogprobs = call.WantsCounts, call.Shape.Reported > 0
+	x.response.Init(call)
+	x.response.Receipts = x
 }
 
 // newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.

@@ -422,15 +422,15 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 	profiles := models.profiles[model.Name]
 	request.Profile, request.OtherProfiles = profiles[0], profiles[1:]
 	x := &exchange{
-		call: call, session: s, profiles: profiles, input: wire.Padded(uint32(len(request.Prompt))), admitted: now,
-		wantsCounts: call.WantsCounts, validator: link.NewValidator(&request.Request, model.MetadataPerToken),
+		session: s, profiles: profiles, input: wire.Padded(uint32(len(request.Prompt))), admitted: now,
+		validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
-	x.response.Init(call)
+	x.bind(call)
 	h := link.NewHasher()
 	h.Begin(&x.transcript, a, request)
-	x.soFar.Preamble, x.prompt, x.charged = x.response.Bind(h, call, a), uint32(prompt), charged
+	x.preamble, x.prompt, x.charged = x.response.Bind(h, call, a), uint32(prompt), charged
 	h.Close()
-	x.response.Receipts, x.counts.model = x, &model.Profile
+	x.counts.model = &model.Profile
 	if request.Earns() {
 		x.earns = &model.Profile
 	}

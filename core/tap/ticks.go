@@ -95,8 +95,8 @@ func (s *session) refuseOnSchedule(call *api.Call, refusal error) (cancel func(w
 	if s.ticker.stopped {
 		return nil, refusal
 	}
-	x := &exchange{call: call, session: s, scheduled: &scheduled{refusal: refusal}}
-	x.response.Init(call)
+	x := &exchange{session: s, scheduled: &scheduled{refusal: refusal}}
+	x.bind(call)
 	call.Request.Prompt = nil
 	s.enqueue(x, &call.Request, nil)
 	x.scheduled.answer.Add(&link.Piece{Finish: wire.Unavailable})
@@ -218,12 +218,12 @@ func (s *session) tick() *commit {
 		return nil
 	}
 	record := wire.Record{Kind: wire.TickRecord, Nonce: s.encode(m, nil)}
-	record.Number = uint64(m.release.Pieces)
+	record.Number = uint64(len(m.order))
 
 	defer s.writer.Flush()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	m.index, m.end = s.append([]wire.Record{record})
+	m.place(s.append([]wire.Record{record}))
 	return m
 }
 

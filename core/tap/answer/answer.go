@@ -12,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -45,11 +46,11 @@ type Writer struct {
 	backendHolds int  // see Hold
 	meter        *meter
 	keeper       *openai.ResponsesEncoder // the encoder, if it is one that keeps the text
+	chat         *openai.ChatEncoder      // the encoder of a chat's stream, which stays small; only for Prefetch
 	progress
 	preamble wire.Hash
 
-	context uint32   // the model's, in tokens
-	next    api.Part // what is being written; it is here so that it need not be allocated
+	context uint32 // the model's, in tokens
 
 	// Receipts, if it is set during the backend's Start, is asked for a receipt when a stream that lacks
 	// EveryRelease ends with an error.
@@ -77,6 +78,9 @@ func (w *Writer) Init(call *api.Call) {
 	w.stream, w.everyRelease, w.embeds = q.Stream, call.EveryRelease, link.Embeds(q.Prompt)
 	if call.Metered {
 		w.meter = &meter{id: openai.IDOf(call.Salt), model: call.Model.Name}
+	}
+	if w.stream {
+		w.chat, _ = w.encoder.(*openai.ChatEncoder)
 	}
 	w.keeper, _ = w.encoder.(*openai.ResponsesEncoder)
 	if w.keeper != nil {
@@ -110,18 +114,23 @@ func (w *Writer) Send(part *Part, p *link.Piece, receipt []byte, cover func()) b
 	return sent
 }
 
-// scratch has buffers for bytes that are copied as soon as they have been made.
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
+// A workspace has memory for what the server copies as soon as it has been made.
+type workspace struct {
+	bytes []byte
+	part  api.Part
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // Release encodes, sends and flushes a piece, for a backend that commits nothing.
 func (w *Writer) Release(p *link.Piece, receipt []byte) bool {
-	arena := scratch.Get().(*[]byte)
-	defer scratch.Put(arena)
+	arena := workspaces.Get().(*workspace)
+	defer workspaces.Put(arena)
 	defer w.client.Flush()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var part Part
-	*arena = w.encode(nil, (*arena)[:0], &part, p)
+	arena.bytes = w.encode(nil, nonblock.Emptied(arena.bytes), &part, p)
 	return w.send(&part, p, receipt)
 }
 
@@ -140,36 +149,38 @@ func (w *Writer) send(part *Part, p *link.Piece, receipt []byte) bool {
 	}
 	complete, failed := p.Finish.Complete(), p.Finish != wire.Open && !p.Finish.Complete()
 	w.withheld -= len(part.bytes)
-	w.next = api.Part{Body: part.bytes[:part.size], Closing: part.bytes[part.size:], Last: complete, Given: part.own}
+	work := workspaces.Get().(*workspace)
+	defer workspaces.Put(work)
+	next := &work.part
+	defer func() { *next = api.Part{} }()
+	*next = api.Part{Body: part.bytes[:part.size], Closing: part.bytes[part.size:], Last: complete, Given: part.own}
 	if w.stream && (part.size > 0 || w.begun && p.Finish != wire.Open) {
 		w.begun = true
 		if len(receipt) > 0 {
-			start, line := openai.ReceiptComment, scratch.Get().(*[]byte)
+			start := openai.ReceiptComment
 			if p.Finish == wire.Open && !w.everyRelease {
 				start = openai.InterimComment
 			}
-			*line = openai.AppendReceipt((*line)[:0], start, receipt)
-			w.next.Comment = *line
-			defer scratch.Put(line)
+			work.bytes = openai.AppendReceipt(work.bytes[:0], start, receipt)
+			next.Comment = work.bytes
 		}
 	} else if complete {
-		w.next.Receipt = receipt
+		next.Receipt = receipt
 		if m := w.meter; m != nil {
-			w.next.Usage = openai.AppendUsage(nil, m.id, p.Usage, m.model, p.Cached)
+			next.Usage = openai.AppendUsage(nil, m.id, p.Usage, m.model, p.Cached)
 		}
 	}
 	if failed {
-		return w.fail(errorFor(p.Finish, w.begun))
+		return w.fail(next, errorFor(p.Finish, w.begun))
 	}
-	return len(part.bytes) == 0 && !complete || w.write()
+	return len(part.bytes) == 0 && !complete || w.write(next)
 }
 
-// write hands w.next to the server, and reports whether the client was still there. The caller holds w.mu.
-func (w *Writer) write() bool {
-	written, last := w.client.Write(&w.next), w.next.Last
-	w.next = api.Part{}
+// write hands a part to the server, and reports whether the client was still there. The caller holds w.mu.
+func (w *Writer) write(p *api.Part) bool {
+	written := w.client.Write(p)
 	w.client.Charge(w.holds())
-	if last || !written {
+	if p.Last || !written {
 		w.free()
 	}
 	return written
@@ -186,8 +197,7 @@ func (w *Writer) comment(text func() []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.stream && !w.ended() {
-		w.next = api.Part{Comment: text()}
-		w.write()
+		w.write(&api.Part{Comment: text()})
 	}
 }
 
@@ -256,24 +266,25 @@ func (w *Writer) cut(e *openai.Error, why wire.FinishReason) {
 
 // breakOff is Fail for a caller that holds w.mu. It reports whether the client was still there.
 func (w *Writer) breakOff(e *openai.Error) bool {
+	last := new(api.Part)
 	if w.begun && !w.everyRelease && w.Receipts != nil {
-		w.next.Comment = openai.AppendReceipt(nil, openai.ReceiptComment, w.Receipts.ReceiptSoFar())
+		last.Comment = openai.AppendReceipt(nil, openai.ReceiptComment, w.Receipts.ReceiptSoFar())
 	}
-	return w.fail(e)
+	return w.fail(last, e)
 }
 
-// fail writes w.next, which has a receipt for any text, and ends the response with an error. The caller holds w.mu.
-func (w *Writer) fail(e *openai.Error) bool {
+// fail writes the last part, which has a receipt for any text, and ends the response with an error. The caller holds w.mu.
+func (w *Writer) fail(last *api.Part, e *openai.Error) bool {
 	if e == openai.EngineErrors[wire.ContextTooLong] {
 		e = openai.ContextTooLong(w.context)
 	}
 	if w.begun || w.keptAlive {
-		w.next.Closing = w.encoder.Failure(nil, e)
+		last.Closing = w.encoder.Failure(nil, e)
 	} else {
-		w.next.Refusal = e
+		last.Refusal = e
 	}
-	w.next.Last = true
-	return w.write()
+	last.Last = true
+	return w.write(last)
 }
 
 // errorFor returns the error for an answer that ended without being complete. begun says that some was sent.

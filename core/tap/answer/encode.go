@@ -56,12 +56,12 @@ func (m *meter) comment(b []byte, u wire.Usage, cached uint32) []byte {
 func (w *Writer) Bind(h *link.Hasher, call *api.Call, a *wire.Accord) wire.Preamble {
 	p := wire.Preamble{Salt: call.Salt, Endpoint: call.Path}
 	if w.stream {
-		event := scratch.Get().(*[]byte)
-		defer scratch.Put(event)
+		event := workspaces.Get().(*workspace)
+		defer workspaces.Put(event)
 		p.Failures = slices.Grow(p.Failures, 3)
 		for _, e := range [...]*openai.Error{openai.ErrUnavailable, openai.ErrSlow, openai.ErrOverAge} {
-			*event = w.encoder.Failure((*event)[:0], e)
-			p.Failures = append(p.Failures, wire.FailureOf(*event))
+			event.bytes = w.encoder.Failure(event.bytes[:0], e)
+			p.Failures = append(p.Failures, wire.FailureOf(event.bytes))
 		}
 	}
 	h.BeginSent(&w.sent, call.Body)
@@ -88,7 +88,16 @@ func (p *Part) Size() int { return len(p.bytes) }
 // Prefetch brings what Encode will read into the processor's cache, as [link.Transcript.Prefetch] does.
 //
 //go:noinline
-func (w *Writer) Prefetch() bool { return w.stream && w.sent.Length > 0 && w.preamble[0] > 0 }
+func (w *Writer) Prefetch() int {
+	sum := int(w.sent.Length) + len(w.deferred) + len(w.vectors) + int(w.preamble[len(w.preamble)-1]) + w.client.Unread()
+	if e := w.chat; e != nil {
+		sum += int(e.Head[0]) + int(e.Head[len(e.Head)/2]) + int(e.Head[len(e.Head)-1])
+	}
+	return sum
+}
+
+// PrefetchForSend is like Prefetch, for Send.
+func (w *Writer) PrefetchForSend() bool { return w.client.Ended() || w.everyRelease }
 
 // Leaf has h work out the leaf of the receipt for a part, which Encode has just made.
 func (w *Writer) Leaf(h *link.Hasher, leaf *wire.Hash, part *Part, blind *wire.Hash) {
