@@ -2,10 +2,12 @@ package bubble
 
 import (
 	"math/bits"
+	"path"
 	"strings"
 
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/store"
 )
 
 // WantWholeStripes reads the disks of the accord's vaults, and fails the test unless they hold some stripes and
@@ -51,6 +53,7 @@ func (c *Cluster) Shards(vault string) (shards []shard.Shard) {
 		if !strings.HasSuffix(name, ".shards") {
 			continue
 		}
+		b = store.Unmask(path.Base(name), b)
 		for file := new(shard.HeaderCompressor); len(b) > 0; {
 			s, size, err := file.Parse(b)
 			b = b[max(size, 1):]

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/test/promises/verify"
 )
 
@@ -88,7 +89,7 @@ func (c *census) take() inventory {
 				return nil
 			}
 			data, _ := os.ReadFile(path)
-			for _, s := range scanShards(data) {
+			for _, s := range scanShards(store.Unmask(filepath.Base(path), data)) {
 				if limit, known := c.limits[s.segment]; !known || s.limit < limit {
 					c.limits[s.segment] = s.limit
 				}

@@ -71,6 +71,9 @@ func (a *HeaderCompressor) Append(b []byte, s *Shard, encoded []byte) []byte {
 	return AppendField(append(b, tag, byte(s.Block-w.Block)), s.Data)
 }
 
+// MayBegin reports whether a shard in either form can begin with a byte.
+func MayBegin(b byte) bool { return b == Version || b&0xF0 == shortFormMark }
+
 // Parse is like the function [Parse], but decodes the file's next shard in either the full or the short form.
 func (a *HeaderCompressor) Parse(b []byte) (Shard, int, error) {
 	p, ok := parseShortForm(b)

@@ -141,6 +141,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	v.openDrawn()
 	v.noticeCovered()
 	self.Gauge("vault_bytes", "Bytes of shards on disk.", func() float64 { return float64(s.Stats().Bytes) })
+	self.Gauge("vault_spare_bytes", "Bytes of pruned files that wait to be written over.", func() float64 { return float64(s.Stats().Spare) })
 	self.Gauge("vault_files", "Files of shards on disk.", func() float64 { return float64(s.Stats().Files) })
 	self.Counter("vault_syncs_total", "Syncs since the start.", func() float64 { return float64(s.Stats().Syncs) })
 	self.Counter("vault_damaged_files_total", "Files found damaged or gone since the start.", func() float64 { return float64(s.Stats().Losses) })
@@ -318,7 +319,8 @@ func (v *Vault) updateSpace() {
 	v.outOfSpace.Store(err == nil && free < min(total/8, 1<<30))
 	v.takesSeeds.Store(err == nil && free >= min(total/15, 384<<20))
 	margin := min(total/5, 2<<30)
-	step := max(total>>16, 1<<10) // so that a vault at rest has no news
+	v.store.AllowSpares(free - 2*margin) // Nothing else on the disk can use their space.
+	step := max(total>>16, 1<<10)        // so that a vault at rest has no news
 	left := &vaultpb.Space{Free: max(free-margin, 0) / step * step, Used: v.store.Stats().Bytes / step * step}
 	if was := v.left.Load(); was == nil || was.Free != left.Free || was.Used != left.Used {
 		v.left.Store(left)

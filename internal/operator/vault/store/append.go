@@ -1,10 +1,12 @@
 package store
 
 import (
+	"crypto/cipher"
 	"errors"
 	"io/fs"
 	"slices"
 
+	"github.com/tapseal/tapseal/core/overwrite"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
@@ -24,10 +26,6 @@ const (
 	// maxGroup is the size at which a group commit takes no further appends.
 	maxGroup = 4 << 20
 )
-
-// zeros are written ahead of the shards, once the active file is larger than minFileSize. An fdatasync after
-// overwriting them has no new size or blocks to record, so it waits for the disk twice instead of four times.
-var zeros [512 << 10]byte
 
 // A Write is some checked shards, on their way to the disk.
 type Write struct {
@@ -88,19 +86,34 @@ func (s *Store) Put(encoded ...[]byte) (outcome error) {
 	return outcome
 }
 
-// FinishFiles makes the next appends start new files.
+// FinishFiles makes the next appends start new files. Call it once in an epoch.
 func (s *Store) FinishFiles() {
+	s.maintenance.Lock()
+	defer s.maintenance.Unlock()
 	for which := range seriesCount {
 		s.finishActive(which)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spares.wanted, s.spares.written = s.spares.written, 0
 }
 
-// finishActive finishes an active file. The next append starts a new file.
+// finishActive finishes an active file. The next append starts a new file, and does not wait while the unused part of a
+// spare is freed. The caller holds maintenance, so that no scan meets that part.
 func (s *Store) finishActive(which series) {
 	a := s.appenders[which]
 	a.writing.Lock()
-	defer a.writing.Unlock()
+	handle, tail := a.handle, a.tail
+	large := handle != nil && tail.Length-tail.End > overwrite.MostAhead
+	if large {
+		a.handle = nil
+	}
 	a.finish()
+	a.writing.Unlock()
+	if large {
+		s.shorten(handle, tail.Length, tail.End)
+		_ = handle.Close() // all that was acknowledged is synced
+	}
 }
 
 // commit stores the first n writes with one fsync.
@@ -114,6 +127,7 @@ func (a *appender) commit(writes []Write) (n int, _ error) {
 	for ; n < len(writes) && len(a.buf) < maxGroup; n++ {
 		a.buf = a.append(a.buf, writes[n])
 	}
+	a.buf = slices.Grow(a.buf, overwrite.Block) // for the padding
 	err := a.write(writes[:n], a.buf)
 	if a.full {
 		a.finish()
@@ -137,9 +151,9 @@ type appender struct {
 	writing      sleep.Mutex // guards the rest
 	closed       bool
 	handle       disk.File
-	size         int64 // of the shards that have been synced
-	length       int64 // of the file, with its preallocated zeros
-	limit        int64 // the size at which it is full
+	tail         overwrite.Tail // its End is that of the shards that have been synced
+	masking      cipher.Stream  // from there on, or nil
+	limit        int64          // the size at which it is full
 	full         bool
 	parentSynced bool // the folder's own name is durable
 
@@ -169,17 +183,20 @@ func (a *appender) write(group []Write, buf []byte) error {
 			return err
 		}
 	}
-	_, err := a.handle.WriteAt(buf, a.size)
+	if a.masking != nil {
+		a.masking.XORKeyStream(buf, buf)
+	}
+	at := a.tail.End
+	end := at + int64(len(buf))
+	a.tail.Exact = end <= minFileSize || end >= a.limit // A quiet vault has no zeros ahead.
+	err := a.tail.Append(buf)
 	if err == nil {
-		if len(buf) < len(zeros)/8 { // Larger writes are bound by the disk's bandwidth, which zeros would halve.
-			a.preallocate(int64(len(buf)))
-		}
 		err = a.handle.SyncData()
 	}
 	if err != nil {
 		// After a failed sync, the kernel may report success for a later one although it has
 		// dropped the data. So nothing more is written to this file.
-		_ = a.handle.Truncate(a.size)
+		a.tail.End, a.tail.Length = at, max(a.tail.Length, end)
 		a.finish()
 		return err
 	}
@@ -189,42 +206,49 @@ func (a *appender) write(group []Write, buf []byte) error {
 	f, sizes := a.active[a.series], a.sizes
 	for _, r := range group {
 		for i := range r.shards {
-			a.indexShard(f, &r.shards[i], a.size, sizes[0])
-			a.size, sizes = a.size+int64(sizes[0]), sizes[1:]
+			a.indexShard(f, &r.shards[i], at, sizes[0])
+			at, sizes = at+int64(sizes[0]), sizes[1:]
 		}
 	}
-	f.size = a.size
+	f.size = end
 	a.bytes += int64(len(buf))
+	a.spares.written += int64(len(buf))
 	a.syncs++
-	a.limit = min(max(a.bytes/8, minFileSize), maxFileSize)
+	if !f.reused {
+		a.limit = a.fileLimit()
+	}
 	a.full = f.size >= a.limit || f.index.shards >= maxFileShards
 	return nil
 }
 
-// preallocate writes more zeros if the shards have used up those written earlier. They last for some
-// dozens of writes like the one just made, so a quiet vault has few. If that fails, syncs are only slower.
-func (a *appender) preallocate(written int64) {
-	end := a.size + written
-	ahead := min(int64(len(zeros)), end/2, a.limit-end, max(end/16, 64*written))
-	if end > a.length && end > minFileSize && ahead > 0 {
-		_, _ = a.handle.WriteAt(zeros[:ahead], end)
-		a.length = end + ahead
-	}
-}
+// fileLimit returns the size at which a new file is full. The caller holds mu.
+func (s *Store) fileLimit() int64 { return min(max(s.bytes/8, minFileSize), maxFileSize) }
 
-// create starts a file, and makes its name durable before anything in it is acknowledged.
+// create starts a file, on a spare if there is one. It makes the name durable before anything is written, since that has
+// the key without which nothing could be read.
 func (a *appender) create() error {
-	a.mu.Lock()
-	f := &file{number: a.next[a.series], spans: spans{}, index: newIndex()}
-	a.next[a.series]++
-	a.mu.Unlock()
-
 	if err := a.disk.Mkdir(); err != nil {
 		return err
 	}
+	old := a.takeSpare()
+	a.mu.Lock()
+	number, limit := a.next[a.series], a.fileLimit()
+	a.next[a.series]++
+	a.mu.Unlock()
+
+	f, mode := newFile(number, limit >= a.leastReused, old.size > 0), disk.CreateNew
+	if f.reused {
+		if err := a.disk.Rename(old.name, f.name(shardsSuffix)); err != nil {
+			_, _ = a.disk.Remove(old.name), a.disk.Remove(f.name(shardsSuffix)) // Otherwise the next start finds it.
+			return a.create()
+		}
+		mode, limit = disk.WriteExisting, old.size
+	}
 	_ = a.removeIndex(f) // an old copy of the disk may have left one
-	handle, err := a.disk.Open(f.name(shardsSuffix), disk.CreateNew)
-	if err != nil {
+	handle, err := a.disk.Open(f.name(shardsSuffix), mode)
+	if err != nil && f.reused {
+		return errors.Join(err, a.disk.Remove(f.name(shardsSuffix)))
+	} else if err != nil {
 		return err
 	}
 	err = a.disk.SyncNames()
@@ -234,7 +258,8 @@ func (a *appender) create() error {
 	if err != nil {
 		return errors.Join(err, handle.Close(), a.disk.Remove(f.name(shardsSuffix)))
 	}
-	a.handle, a.size, a.length, a.parentSynced = handle, 0, 0, true
+	a.handle, a.tail, a.masking = handle, overwrite.Tail{File: handle, Length: old.size}, f.mask.from(0)
+	a.limit, a.parentSynced = limit, true
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -246,13 +271,12 @@ func (a *appender) create() error {
 // finish closes the active file, if there is one.
 func (a *appender) finish() {
 	a.compressor = shard.HeaderCompressor{} // no header may refer to another file, or to a write that failed
-	if a.handle == nil {
-		return
+	if a.handle != nil {
+		if a.tail.Length > a.tail.End {
+			_ = a.handle.Truncate(a.tail.End) // zeros or noise that stay do no harm
+		}
+		_ = a.handle.Close() // all that was acknowledged is synced
 	}
-	if a.length > a.size {
-		_ = a.handle.Truncate(a.size) // zeros that stay do no harm
-	}
-	_ = a.handle.Close() // all that was acknowledged is synced
 	a.handle, a.full = nil, false
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -12,18 +12,20 @@ import (
 // themselves what they are part of, and storing one twice does no harm, so this may be interrupted or repeated.
 func Carry(from fs.FS, to disk.Disk) (files int, _ error) {
 	entries, err := fs.ReadDir(from, ".")
-	numbers, listErr := listFiles(to)
+	held, listErr := listFiles(to)
 	if err := errors.Join(err, listErr); err != nil {
 		return 0, err
 	}
-	f := new(file)
-	if len(numbers) > 0 {
-		f.number = numbers[len(numbers)-1] + 1
+	var number uint64
+	if len(held) > 0 {
+		number = held[len(held)-1].number + 1
 	}
 	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), shardsSuffix) {
+		stem, ok := strings.CutSuffix(entry.Name(), shardsSuffix)
+		if !ok {
 			continue
 		}
+		f := &file{stem: digitsOf(number) + strings.TrimLeft(stem, "0123456789")} // with the key of its mask
 		shards, err := fs.ReadFile(from, entry.Name())
 		free, total, spaceErr := to.Space()
 		if err := errors.Join(err, spaceErr, to.Remove(f.name(indexSuffix))); err != nil {
@@ -35,7 +37,7 @@ func Carry(from fs.FS, to disk.Disk) (files int, _ error) {
 		if err := disk.Replace(to, f.name(shardsSuffix), shards); err != nil {
 			return files, err
 		}
-		files, f.number = files+1, f.number+1
+		files, number = files+1, number+1
 	}
 	return files, nil
 }

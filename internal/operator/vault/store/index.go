@@ -39,10 +39,6 @@ type gap struct {
 
 const gapSize = 64
 
-func gapAt(b []byte, offset int64) *gap {
-	return &gap{offset, bytes.Clone(b[offset:min(offset+gapSize, int64(len(b)))])}
-}
-
 func (g *gap) equal(other *gap) bool {
 	return g == other || g != nil && other != nil && g.offset == other.offset && bytes.Equal(g.bytes, other.bytes)
 }
@@ -53,14 +49,6 @@ func (x *index) expect(shards int) {
 		x.gap = &gap{offset: x.size}
 	}
 }
-
-// A last write that was cut short by a crash, or is still under way, can leave holes between its shards. They hold
-// the zeros that were written ahead (see append.go), and are not damage. A hole counts as one of these if it is
-// within tornEnd bytes of the file's end, and has unwrittenZeros zeros in a row, which no encrypted shard has.
-const (
-	tornEnd        = maxGroup + 3*int64(len(zeros))
-	unwrittenZeros = 16
-)
 
 // sectionBlocks is how many block numbers a section covers. A segment belongs to the section of its first block.
 const sectionBlocks = 1 << 10
@@ -153,35 +141,6 @@ func (x *index) unload() {
 		sec.entries = nil
 	}
 	x.saved = true
-}
-
-// scan indexes every intact shard in a file's bytes. Where no shard parses, it moves on by one byte.
-func scan(b []byte) *index {
-	x := newIndex()
-	var file shard.HeaderCompressor
-	for at := 0; at < len(b); {
-		s, size, err := file.Parse(b[at:])
-		if err == nil {
-			hole := b[x.size:at]
-			torn := int64(len(b))-x.size <= tornEnd && bytes.Contains(hole, zeros[:unwrittenZeros])
-			if !torn {
-				x.holes += int64(len(hole))
-			}
-			if x.gap == nil && len(hole) > 0 {
-				x.gap = gapAt(b, x.size)
-			}
-			x.add(&s, int64(at), size)
-		}
-		at += max(size, 1)
-	}
-	if x.gap == nil && (x.size < int64(len(b)) || len(b) == 0) {
-		x.gap = gapAt(b, x.size)
-	}
-	if tail := int64(len(b)) - x.size; tail > tornEnd {
-		x.holes += tail
-	}
-	x.size = int64(len(b))
-	return x
 }
 
 // A saved index is this line, a vaultpb.IndexHead, and then each vaultpb.Section. Each message has its length

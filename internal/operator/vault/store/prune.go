@@ -47,13 +47,13 @@ func (s *Store) Prune(oldest func(wire.LaneID) uint64) (all bool, err error) {
 			return false, err
 		}
 		failpoint.At("drop")
-		if removeErr := s.remove(f); removeErr != nil {
+		freed, removeErr := s.remove(f)
+		if removeErr != nil {
 			err = removeErr // go on, or one file that cannot be removed would let the disk fill up
-		} else {
-			removed += f.size
 		}
+		removed += freed
 	}
-	return err == nil, err
+	return err == nil, errors.Join(err, s.freeSpares(min(s.freeRate(), pruneStep)-removed))
 }
 
 // condemn reports whether a file has expired. If so, no recipe can count on it from now on.
@@ -64,28 +64,17 @@ func (s *Store) condemn(f *file) bool {
 	return f.condemned
 }
 
-// remove deletes a finished file that has expired. The caller holds maintenance. The index goes first,
+// remove deletes a finished file that has expired, or makes it a spare. The caller holds maintenance. The index goes first,
 // so that a crash cannot leave an index behind for a later file of the same number.
-func (s *Store) remove(f *file) error {
-	// An open handle keeps the file's blocks allocated after its name has gone, so that they can be freed
-	// in steps. If there is no handle, they are all freed at once.
-	handle, openErr := s.disk.Open(f.name(shardsSuffix), disk.WriteExisting)
-	if openErr == nil {
-		defer handle.Close()
-	}
+func (s *Store) remove(f *file) (freed int64, _ error) {
 	if err := errors.Join(s.removeIndex(f), s.removeTally(f)); err != nil {
-		return err
+		return 0, err
 	}
-	if err := s.disk.Remove(f.name(shardsSuffix)); err != nil {
-		return err
-	}
-	for size, rate := f.size, s.freeRate(); size > 0 && openErr == nil; {
-		step := min(size, rate/40, freeStep)
-		size -= step
-		if handle.Truncate(size) != nil {
-			break
+	if !s.keepAsSpare(f) {
+		if err := s.free(f.name(shardsSuffix), f.size); err != nil {
+			return 0, err
 		}
-		time.Sleep(time.Duration(step) * time.Second / time.Duration(rate))
+		freed = f.size
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -98,7 +87,34 @@ func (s *Store) remove(f *file) error {
 	}
 	s.setIndex(f, newIndex())
 	s.markVerified(f)
-	return nil
+	return freed, nil
+}
+
+// free deletes a file of some size.
+func (s *Store) free(name string, size int64) error {
+	// An open handle keeps the file's blocks allocated after its name has gone, so that they can be freed
+	// in steps. If there is no handle, they are all freed at once.
+	handle, openErr := s.disk.Open(name, disk.WriteExisting)
+	err := s.disk.Remove(name)
+	if openErr == nil {
+		defer handle.Close()
+	}
+	if openErr == nil && err == nil {
+		s.shorten(handle, size, 0)
+	}
+	return err
+}
+
+// shorten truncates a file from one size to another, in steps. If that fails, the rest stays.
+func (s *Store) shorten(handle disk.File, size, to int64) {
+	for rate := s.freeRate(); size > to; {
+		step := min(size-to, rate/40, freeStep)
+		size -= step
+		if handle.Truncate(size) != nil {
+			return
+		}
+		time.Sleep(time.Duration(step) * time.Second / time.Duration(rate))
+	}
 }
 
 // expiryProgress records how far Store.dropped is up to date. What a finished file contributes changes only
@@ -212,11 +228,11 @@ func (s *Store) Outlive(epoch uint64) {
 	s.outlived = epoch
 }
 
-// Free returns the bytes left on the store's file system, and its size.
+// Free returns the bytes left on the store's file system, and its size. The spares count as left.
 func (s *Store) Free() (free, total int64, err error) {
 	if err := s.disk.Mkdir(); err != nil {
 		return 0, 0, err
 	}
 	available, size, err := s.disk.Space()
-	return int64(available), int64(size), err
+	return int64(available) + s.Stats().Spare, int64(size), err
 }

@@ -197,7 +197,7 @@ func (s *Store) readShards(stream shard.Stream, h fileEntry, yield func([]byte, 
 			h.file.suspect = true
 		}
 	}()
-	handle, err := s.disk.Open(h.file.name(shardsSuffix), disk.ReadRandom)
+	handle, err := s.openShards(h.file)
 	if err != nil {
 		return unlessGone(err) == nil || yield(nil, err)
 	}

@@ -60,7 +60,7 @@ func (s *Store) scrub(ctx context.Context, f *file, limiter *rate.Limiter) (err 
 	size, shards, hasGap := f.size, f.index.shards, f.index.gap != nil
 	s.mu.Unlock()
 
-	if handle, err := s.disk.Open(f.name(shardsSuffix), disk.ReadRandom); err == nil {
+	if handle, err := s.openShards(f); err == nil {
 		shards -= leadingShards(rateLimitedReader{ctx, limiter, io.NewSectionReader(handle, 0, size)})
 		handle.Close()
 	}
@@ -197,7 +197,7 @@ type Report struct {
 func Check(dir string) (Report, error) {
 	var r Report
 	d := disk.Folder(dir)
-	numbers, err := listFiles(d)
+	files, err := listFiles(d)
 	if err != nil {
 		return r, err
 	}
@@ -214,22 +214,21 @@ func Check(dir string) (Report, error) {
 			r.Damage = append(r.Damage, filepath.Join(dir, base+shardsSuffix)+": it is gone")
 		}
 	}
-	for _, number := range numbers {
-		f := &file{number: number}
+	for _, f := range files {
 		name := f.name(shardsSuffix)
 		path := filepath.Join(dir, name)
 		saved, indexErr := readIndex(d, f) // before the shards, since a running vault writes the index after them
 		tally := readTally(d, f)
 		b, err := disk.ReadFile(d, name)
 		if err == nil {
-			_, err = d.Size(name) // Prune truncates a file only after removing its name, so this shows that b is complete
+			_, err = d.Size(name) // Prune changes a file only after removing its name, so this shows that b is complete
 		}
 		if disk.Classify(err) == disk.Absent {
 			continue // a running vault pruned it
 		} else if err != nil {
 			return r, err
 		}
-		found := scan(b)
+		found := f.scan(b)
 		r.Files, r.Shards, r.Bytes = r.Files+1, r.Shards+found.shards, r.Bytes+int64(len(b))
 		if indexErr == nil && found.shards < saved.shards {
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d of %d shards are damaged or gone", path, saved.shards-found.shards, saved.shards))

@@ -4,7 +4,8 @@
 // shards from all gateways are appended to one active file, with group commit. The fsync is the commit
 // point: before it a shard may or may not survive a crash, and after it the shard is acknowledged and readable.
 // When the active file is large enough it is finished, and never changes again. It is deleted whole once
-// all of its segments have expired, which means that none of their exchanges can be drawn any more.
+// all of its segments have expired, which means that none of their exchanges can be drawn any more. A busy store
+// writes over it instead (see reuse.go).
 //
 // A file holds nothing but shards, and each shard has its own checksum. So a scan finds whatever is intact in
 // a torn or damaged file, except tiny shards whose compressed header refers to a damaged one (see
@@ -21,7 +22,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -30,17 +30,13 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-const (
-	shardsSuffix = ".v2.shards" // a new shard.Version needs a new suffix, or an older release would take the files for damaged
-	v1Suffix     = ".shards"
-	indexSuffix  = ".index"
-)
-
 // A Store holds the shards of one vault. It is safe for concurrent use.
 // Locks are taken in the order maintenance, appender.writing, mu.
 type Store struct {
 	disk      disk.Disk
 	appenders [seriesCount]*appender
+	// leastReused is the constant, except in tests.
+	leastReused int64
 
 	// maintenance is held while files are scanned, indexed or deleted. Appends never wait for it.
 	maintenance sleep.Mutex
@@ -54,6 +50,7 @@ type Store struct {
 	active         [seriesCount]*file  // the one being written, or nil
 	next           [seriesCount]uint64 // the next file's number
 	floor          floor
+	spares         spares
 	bytes          int64
 	syncs          uint64
 	losses         uint64                  // see Stats
@@ -84,6 +81,9 @@ func (s *Store) isActive(f *file) bool { return f == s.active[seriesOf(f.number)
 // is changed only with Store.maintenance held too, so either lock is enough to read one.
 type file struct {
 	number uint64
+	stem   string // of its names, or "" if that is just the number
+	mask   mask
+	reused bool // it was a spare, so noise follows its shards until it is finished
 	size   int64
 	// spans say when the file expires (see span.go). They never shrink, so a read that returns too little cannot make
 	// the file look expired. They are nil until the file or its index has been read in full.
@@ -110,26 +110,25 @@ type file struct {
 	condemned bool
 }
 
-// name returns the name of the file of shards, or of its index.
-func (f *file) name(suffix string) string { return fmt.Sprintf("%012d%s", f.number, suffix) }
-
 // Open opens the store in a folder, which may be missing, old or damaged. Appends go
 // to a new file, never after a tail that a crash may have torn.
 func Open(d disk.Disk) (*Store, error) {
 	if err := d.Mkdir(); err != nil {
 		return nil, err
 	}
-	numbers, err := listFiles(d)
+	files, err := listFiles(d)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{disk: d, next: [...]uint64{large: FirstLarge}, filesBySection: map[sectionName][]fileSection{}}
-	for _, number := range numbers {
-		if err := s.adopt(&file{number: number, index: newIndex()}); err != nil {
+	s := &Store{disk: d, leastReused: leastReused, next: [...]uint64{large: FirstLarge}, filesBySection: map[sectionName][]fileSection{}}
+	for _, f := range files {
+		if err := s.adopt(f); err != nil {
 			return nil, err
 		}
 	}
-	s.dropOrphanIndexes(numbers)
+	names, _ := d.List() // If that fails, the next start tries again.
+	s.dropOrphanIndexes(names)
+	s.findSpares(names)
 	if err := errors.Join(d.SyncNames(), d.SyncParent()); err != nil {
 		return nil, err
 	}
@@ -140,16 +139,14 @@ func Open(d disk.Disk) (*Store, error) {
 }
 
 // dropOrphanIndexes counts each index whose file is gone as a loss, and removes it. Nothing else ever would, and a later
-// file may get its number. If that fails, the next start tries again.
-func (s *Store) dropOrphanIndexes(files []uint64) {
-	names, _ := s.disk.List()
+// file may get its number.
+func (s *Store) dropOrphanIndexes(names []string) {
 	for _, name := range names {
 		if strings.HasSuffix(name, tallySuffix) { // No file is active now.
 			_ = s.disk.Remove(name)
 		}
-		digits, isIndex := strings.CutSuffix(name, indexSuffix)
-		number, err := strconv.ParseUint(digits, 10, 63)
-		if _, held := slices.BinarySearch(files, number); isIndex && err == nil && !held {
+		stem, isIndex := strings.CutSuffix(name, indexSuffix)
+		if _, held := slices.BinarySearch(names, stem+shardsSuffix); isIndex && !held && fileNamed(stem) != nil {
 			s.losses++
 			_ = s.disk.Remove(name)
 		}
@@ -177,7 +174,7 @@ func (s *Store) adopt(f *file) error {
 		return fmt.Errorf("%w; if the disk has lost this file for good, move it away, and repair will replace it", err)
 	}
 	fewerThanIndexed := x.shards < saved.shards
-	holesWithoutIndex := saved.shards == 0 && (x.holes > 0 || x.shards == 0 && x.size > 0)
+	holesWithoutIndex := saved.shards == 0 && (x.holes > 0 || x.shards == 0 && x.size > 0 && !f.reused)
 	if err != nil || fewerThanIndexed || holesWithoutIndex {
 		s.losses++
 	}
@@ -225,23 +222,6 @@ func (s *Store) setIndex(f *file, x *index) {
 	f.index = x
 }
 
-// listFiles returns the numbers of the files of shards, in order.
-func listFiles(d disk.Disk) ([]uint64, error) {
-	names, err := d.List()
-	var numbers []uint64
-	for _, name := range names {
-		if digits, ok := strings.CutSuffix(name, shardsSuffix); ok {
-			if number, err := strconv.ParseUint(digits, 10, 63); err == nil {
-				numbers = append(numbers, number)
-			}
-		} else if strings.HasSuffix(name, v1Suffix) {
-			return nil, fmt.Errorf("%s holds shards in format 1, which this release cannot read: let the earlier release reveal and prune them first", name)
-		}
-	}
-	slices.Sort(numbers)
-	return numbers, err
-}
-
 // Close finishes the commits that are under way, and refuses later ones.
 func (s *Store) Close() {
 	for _, a := range s.appenders {
@@ -258,7 +238,7 @@ func (s *Store) scanFile(f *file) (*index, error) {
 	if err == nil {
 		err = s.syncFile(f)
 	}
-	return scan(b), err
+	return f.scan(b), err
 }
 
 // reindex gives a finished file the index and the error that scanFile returned. The error must say something about
@@ -367,6 +347,7 @@ func (s *Store) find(number uint64) (int, bool) {
 type Stats struct {
 	Files int
 	Bytes int64
+	Spare int64 // further bytes, in files that wait to be written over
 	Syncs uint64
 	// Losses counts the times that shards which the store once held were found damaged, missing or unreadable.
 	Losses uint64
@@ -387,7 +368,7 @@ func (s *Store) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return Stats{
-		Files: len(s.files), Bytes: s.bytes, Syncs: s.syncs, Losses: s.losses, Returns: s.returns,
+		Files: len(s.files), Bytes: s.bytes, Spare: s.spares.bytes, Syncs: s.syncs, Losses: s.losses, Returns: s.returns,
 		Unverified: s.unverified, Floor: s.floor.born, HighestFloor: s.floor.highest, Falls: s.floor.falls,
 	}
 }

@@ -495,7 +495,7 @@ func TestPruningAnEpochTakesSeveralSteps(t *testing.T) {
 
 func FuzzFiles(f *testing.F) {
 	file, _ := fileOf(f, sample(0, 5), sample(1, 5), sample(11, 0))
-	x := scan(file)
+	x := plain.scan(file)
 	saved := x.encode()
 	f.Add(file)
 	f.Add(saved)
@@ -507,7 +507,7 @@ func FuzzFiles(f *testing.F) {
 				x.addTo(spans{})
 			}
 		}
-		x := scan(b)
+		x := plain.scan(b)
 		if again, err := decodeIndex(x.encode()); err != nil || again.shards != x.shards || !reflect.DeepEqual(again.addTo(spans{}), x.addTo(spans{})) {
 			t.Fatalf("the index changed on its way through a file: %v", err)
 		}

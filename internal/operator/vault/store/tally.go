@@ -10,8 +10,6 @@ import (
 // therefore a tally, which says how many shards it had a moment ago. Only [Check] reads it. It is not synced, since an
 // old or torn tally only claims less.
 
-const tallySuffix = ".tally"
-
 // saveTallies writes the tallies of the active files that have grown. The caller holds maintenance.
 func (s *Store) saveTallies() {
 	for _, f := range s.selectFiles(func(f *file) bool { return s.isActive(f) && f.index.shards != f.tallied }) {
