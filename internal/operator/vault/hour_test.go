@@ -134,14 +134,17 @@ func BenchmarkTheEndOfAnHour(b *testing.B) {
 	var waits []time.Duration
 	running.Go(func() {
 		for block, due := rounds, time.Now(); sleep.For(ctx, time.Until(due)); {
-			var group []store.Write
+			var group []*store.Write
 			for ; !due.After(time.Now()); block, due = block+1, due.Add(round) {
 				sent := due
-				w, _ := store.NewWrite(appendRound(nil, block, data), func(error) {
+				w := &store.Write{Done: func(error) {
 					mu.Lock()
 					defer mu.Unlock()
 					waits = append(waits, time.Since(sent))
-				})
+				}}
+				for _, encoded := range appendRound(nil, block, data) {
+					_ = w.Add(encoded)
+				}
 				group = append(group, w)
 			}
 			v.store.Commit(group)

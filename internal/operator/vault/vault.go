@@ -1,7 +1,7 @@
 // Package vault is the operator's store of exchanges, and the operator's side of the audit. Read vault.go first, and
 // then the files of the job that interests you. A vault has four jobs:
 //
-//   - It stores the shards that gateways send (server.go, and package store).
+//   - It stores the shards that gateways send (write.go, and package store).
 //   - It rebuilds from its peers the shards that it should have and does not (repair.go, committed.go, earlier.go, and package repair).
 //   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go, open.go, deliver.go and draws.go).
 //   - It prunes what can no longer be drawn (run.go and watermarks.go), and keeps what was drawn until it has matched (keep.go, failed.go and erase.go).
@@ -61,7 +61,7 @@ const (
 // settled, and runs the [revealer] beside it. An epoch is settled once each of its samples has been revealed or has
 // missed its deadline.
 type Vault struct {
-	smallWrites, largeWrites *intake.Loop[store.Write] // serve the gateways' streams
+	smallWrites, largeWrites *intake.Loop[*store.Write] // serve the gateways' streams
 
 	localStore
 	self        *node.Self

@@ -27,42 +27,46 @@ const (
 	maxGroup = 4 << 20
 )
 
-// A Write is some checked shards, on their way to the disk.
+// A Write is some checked shards, on their way to the disk. The first shard's kind chooses the series.
 type Write struct {
-	encoded [][]byte
+	// Done is called by whoever commits the shards, with nil once they are synced or with an error if the write failed. It
+	// must not block. After an error the shards may or may not be on disk; storing a shard twice does no harm.
+	Done func(error)
+
+	encoded []byte // all the shards
 	shards  []shard.Shard
-	done    func(error)
+	ends    []int // of each, in encoded
 }
 
-// NewWrite checks encoded shards. Whoever commits them calls done, with nil once they are synced or with an error if
-// the write failed. done must not block. After an error the shards may or may not be on disk; storing a shard twice
-// does no harm. The first shard's kind chooses the series.
-func NewWrite(encoded [][]byte, done func(error)) (Write, error) {
-	shards := make([]shard.Shard, len(encoded))
-	for i, b := range encoded {
-		var size int
-		var err error
-		if shards[i], size, err = shard.Parse(b); err != nil || size != len(b) {
-			return Write{}, shard.ErrDamaged
-		}
+// Add checks an encoded shard, and copies it.
+func (w *Write) Add(encoded []byte) error {
+	all := append(w.encoded, encoded...)
+	s, size, err := shard.Parse(all[len(w.encoded):])
+	if err != nil || size != len(encoded) {
+		return shard.ErrDamaged
 	}
-	return Write{encoded, shards, done}, nil
+	w.encoded, w.shards, w.ends = all, append(w.shards, s), append(w.ends, len(all))
+	return nil
+}
+
+// Reset empties the write, and keeps its memory.
+func (w *Write) Reset() {
+	clear(w.shards)
+	w.encoded, w.shards, w.ends = w.encoded[:0], w.shards[:0], w.ends[:0]
 }
 
 // Large reports whether the shards are of large requests, which are synced apart from the others.
-func (w Write) Large() bool { return len(w.shards) > 0 && w.shards[0].Segment.Stream.Kind.Large() }
+func (w *Write) Large() bool { return len(w.shards) > 0 && w.shards[0].Segment.Stream.Kind.Large() }
 
-// Size returns the bytes of the shards.
-func (w Write) Size() (size int) {
-	for _, b := range w.encoded {
-		size += len(b)
-	}
-	return size
-}
+// Len returns the number of shards.
+func (w *Write) Len() int { return len(w.shards) }
+
+// Size returns their bytes.
+func (w *Write) Size() int { return len(w.encoded) }
 
 // Commit stores writes in the series of the first, with as few fsyncs as it can. It tells each of its outcome, in
 // order.
-func (s *Store) Commit(writes []Write) {
+func (s *Store) Commit(writes []*Write) {
 	a := s.appenders[small]
 	if writes[0].Large() {
 		a = s.appenders[large]
@@ -70,7 +74,7 @@ func (s *Store) Commit(writes []Write) {
 	for len(writes) > 0 {
 		n, err := a.commit(writes)
 		for _, w := range writes[:n] {
-			w.done(err)
+			w.Done(err)
 		}
 		writes = writes[n:]
 	}
@@ -78,11 +82,13 @@ func (s *Store) Commit(writes []Write) {
 
 // Put stores encoded shards, and returns the outcome.
 func (s *Store) Put(encoded ...[]byte) (outcome error) {
-	w, err := NewWrite(encoded, func(err error) { outcome = err })
-	if err != nil {
-		return err
+	w := &Write{Done: func(err error) { outcome = err }}
+	for _, b := range encoded {
+		if err := w.Add(b); err != nil {
+			return err
+		}
 	}
-	s.Commit([]Write{w})
+	s.Commit([]*Write{w})
 	return outcome
 }
 
@@ -117,7 +123,7 @@ func (s *Store) finishActive(which series) {
 }
 
 // commit stores the first n writes with one fsync.
-func (a *appender) commit(writes []Write) (n int, _ error) {
+func (a *appender) commit(writes []*Write) (n int, _ error) {
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	if a.closed {
@@ -163,17 +169,18 @@ type appender struct {
 }
 
 // append adds a request's shards to buf, with their headers compressed as they will be in the active file.
-func (a *appender) append(buf []byte, r Write) []byte {
-	for i, b := range r.encoded {
+func (a *appender) append(buf []byte, r *Write) []byte {
+	start := 0
+	for i, end := range r.ends {
 		at := len(buf)
-		buf = a.compressor.Append(buf, &r.shards[i], b)
-		a.sizes = append(a.sizes, len(buf)-at)
+		buf = a.compressor.Append(buf, &r.shards[i], r.encoded[start:end])
+		a.sizes, start = append(a.sizes, len(buf)-at), end
 	}
 	return buf
 }
 
 // write makes a group's shards durable, and then adds them to the index. buf holds the shards as append encoded them.
-func (a *appender) write(group []Write, buf []byte) error {
+func (a *appender) write(group []*Write, buf []byte) error {
 	if len(buf) == 0 {
 		return nil
 	}

@@ -17,7 +17,8 @@ func (s *Store) saveTallies() {
 		f.tallied = f.index.shards
 		s.mu.Unlock()
 		tally := binary.BigEndian.AppendUint32(nil, uint32(f.tallied))
-		_ = disk.WriteUnsynced(s.disk, f.name(tallySuffix), binary.BigEndian.AppendUint32(tally, disk.Checksum(0, tally)))
+		// It is written in place, since ext4 sends a file to the disk at once if that was emptied first.
+		_ = s.disk.Write(f.name(tallySuffix), 0, binary.BigEndian.AppendUint32(tally, disk.Checksum(0, tally)))
 	}
 }
 
