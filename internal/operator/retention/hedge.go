@@ -172,7 +172,7 @@ func (h *hedge) waitingBytes() (size int) {
 // another place only within the allowance for that.
 func (c *Client) insteadOf(original placement, size int) (p placement, ok bool) {
 	p, ok = c.ring.Load().insteadOf(original)
-	if ok && original.large && original.answering() {
+	if ok && original.large && original.has((*vaultQueue).punctual) {
 		ok = c.lateness.take(forLateness, size, c.textBytes.Load())
 	}
 	return p, ok

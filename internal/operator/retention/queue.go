@@ -112,6 +112,8 @@ type vaultQueue struct {
 	// Each vault has a second queue, with a stream of its own, so that no frame waits behind a large request.
 	large *vaultQueue // nil in that second queue
 
+	acked []queuedShard // scratch space for whoever reads the stream
+
 	sending sync.Mutex // keeps the messages in the order of sent; taken before mu
 
 	mu          sync.Mutex
@@ -123,7 +125,9 @@ type vaultQueue struct {
 	behind      bool          // the last flush could not send everything
 	progress    int64         // the last tick at which the vault acknowledged shards, or had none outstanding
 	ackedAt     time.Time     // when it last acknowledged shards
-	lastWait    time.Duration // how long that took
+	longQuiet   time.Duration // about the longest that it has lately been quiet: see silence.go
+	stalledAt   time.Time     // when it last came out of a quiet that made it unsteady
+	lastWait    time.Duration // how long its last Ack of shards took
 	waited      time.Duration // the same, but 0 once the vault has been told
 	heardAt     time.Time     // when it last sent any Ack
 	pinged      bool          // it has since been asked for one
@@ -324,22 +328,20 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, before uint64, ack *vaultp
 		v.mu.Unlock()
 		return errors.New("it acknowledged more than was sent")
 	}
-	for i, p := range v.sent[:n] {
-		outcome := syncedShard
-		if slices.Contains(ack.Refused, before+uint64(i)) {
-			outcome = refusedShard
-		}
-		p.stripe.tally(p.index, outcome)
+	heardAt := time.Now()
+	v.acked = append(v.acked[:0], v.sent[:n]...)
+	for _, p := range v.acked {
 		v.sentBytes -= len(p.shard)
 	}
 	if n > 0 {
-		v.ackedAt, v.lastWait = time.Now(), time.Since(v.sent[0].sentAt)
+		v.endQuiet(heardAt)
+		v.lastWait = heardAt.Sub(v.sent[0].sentAt)
 	}
 	if n > 0 && v.large != nil {
 		v.waited = v.lastWait
 	}
 	v.sent = slices.Delete(v.sent, 0, int(n))
-	v.heardAt, v.pinged = time.Now(), false
+	v.heardAt, v.pinged = heardAt, false
 	now := hasSpace
 	if ack.NearlyFull {
 		now = nearlyFull
@@ -353,6 +355,14 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, before uint64, ack *vaultp
 	behind := v.behind || v.stream == nil
 	v.stream = stream // A full vault sends no first Ack, so nothing is ever sent to it.
 	v.mu.Unlock()
+	for i, p := range v.acked { // Whoever waits for a write goes on at once, on this thread, so no lock is held.
+		outcome := syncedShard
+		if slices.Contains(ack.Refused, before+uint64(i)) {
+			outcome = refusedShard
+		}
+		p.stripe.tally(p.index, outcome)
+	}
+	clear(v.acked)
 	if behind {
 		v.flush()
 	}
@@ -364,7 +374,7 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, before uint64, ack *vaultp
 
 // take moves a message's worth of shards from queued to sent. The caller holds mu.
 func (v *vaultQueue) take() *vaultpb.Shards {
-	var shards [][]byte
+	shards := make([][]byte, 0, min(len(v.queued), 256))
 	var sources map[uint32][]byte
 	size, now := 0, time.Now()
 	for i, p := range v.queued {

@@ -10,9 +10,20 @@ import (
 // This file keeps writes going while vaults are out. shard/codes.go has the rules, and says why it does no harm to take
 // a slow vault for a lost one.
 
-// silentAfter is how long a vault may acknowledge nothing before a sturdier code is used without it. That costs space,
-// so it is much longer than a hedge waits.
-const silentAfter = 250 * time.Millisecond
+// A vault is silent once it has owed an Ack, and sent none, for too long. A sturdier code is then used without it. That
+// costs space, so two rules say what is too long. See journal/silent-vaults.md.
+//
+//  1. After silentAfter, it is silent in any case.
+//  2. Sooner than that, it must have been quiet for leastSilence, and for twice as long as it has lately been. That spares
+//     a vault which is distant or busy. The vaults that are to do without it must also be steady: none is quiet for half of
+//     leastSilence, or has just come out of that. That spares vaults which stall together, or only seem to because the
+//     gateway does.
+const (
+	silentAfter  = 250 * time.Millisecond
+	leastSilence = 40 * time.Millisecond
+	// quietMemory is after how many Acks a long quiet has faded to about a third.
+	quietMemory = 256
+)
 
 // placeInRacks gives a new ring the placements of its racks.
 func (r *ring) placeInRacks(rings *shard.Rings) {
@@ -85,32 +96,78 @@ func (v *vaultQueue) lag() (d time.Duration) {
 	return d
 }
 
-// answering reports whether the vault is storing shards, and is silent on neither of its streams.
-func (v *vaultQueue) answering() bool {
-	return nearlyFull.reachedBy(v) && !v.silent() && !v.queueFor(true).silent()
+// quiet returns for how long the vault has owed an Ack and sent none. That stays short for a vault that is working through a
+// backlog, which larger shards would only lengthen. The caller holds mu.
+func (v *vaultQueue) quiet(now time.Time) time.Duration {
+	if len(v.sent) == 0 {
+		return 0
+	}
+	return min(now.Sub(v.sent[0].sentAt), now.Sub(v.ackedAt))
 }
 
-// answering reports whether a quorum of the placement's vaults is.
-func (p placement) answering() bool {
-	return countFunc(p.vaults, (*vaultQueue).answering) >= p.quorum()
+// endQuiet notes that the vault is acknowledging shards. An outage says nothing of how it does when it runs. The caller
+// holds mu.
+func (v *vaultQueue) endQuiet(now time.Time) {
+	quiet := v.quiet(now)
+	v.ackedAt, v.longQuiet = now, v.longQuiet-v.longQuiet/quietMemory
+	if quiet <= silentAfter {
+		v.longQuiet = max(v.longQuiet, quiet)
+	}
+	if quiet > leastSilence/2 {
+		v.stalledAt = now
+	}
 }
 
-// silent is false of a vault that is working through a backlog, which larger shards would only lengthen.
-func (v *vaultQueue) silent() bool {
+// quietFor reports whether the vault has been quiet for longer than some time.
+func (v *vaultQueue) quietFor(limit time.Duration) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return len(v.sent) > 0 && min(time.Since(v.sent[0].sentAt), time.Since(v.ackedAt)) > silentAfter
+	return len(v.sent) > 0 && v.quiet(time.Now()) > limit
 }
 
-// aroundSilence returns a placement and a code whose quorum is answering, if p's quorum is not.
+// answering reports whether the vault is storing shards, and is silent by the first rule on neither of its streams.
+func (v *vaultQueue) answering() bool {
+	return nearlyFull.reachedBy(v) && !v.quietFor(silentAfter) && !v.queueFor(true).quietFor(silentAfter)
+}
+
+// punctual is like answering, but also goes by the second rule. That does not look at the stream of large requests, whose
+// syncs vary too much.
+func (v *vaultQueue) punctual() bool {
+	v.mu.Lock()
+	limit := max(v.client.leastSilence(), 2*v.longQuiet)
+	v.mu.Unlock()
+	return v.answering() && !v.quietFor(limit)
+}
+
+// steady reports whether the vault may stand witness against another, under the second rule.
+func (v *vaultQueue) steady() bool {
+	v.mu.Lock()
+	stalled := time.Since(v.stalledAt) <= leastSilence/2
+	v.mu.Unlock()
+	return !stalled && v.answering() && !v.quietFor(leastSilence/2)
+}
+
+// leastSilence returns the constant, unless [Client.DelayHedging] has raised it.
+func (c *Client) leastSilence() time.Duration {
+	return min(max(leastSilence, time.Duration(c.confirmationTime.least.Load())), silentAfter)
+}
+
+// has reports whether a quorum of the placement's vaults is good.
+func (p placement) has(good func(*vaultQueue) bool) bool { return countFunc(p.vaults, good) >= p.quorum() }
+
+// aroundSilence returns a placement and a code that do without silent vaults, if p has too many of those.
 func (r *ring) aroundSilence(p placement) (_ placement, ok bool) {
-	if p.answering() {
+	if p.has((*vaultQueue).punctual) {
 		return placement{}, false
 	}
-	other, answering := r.chooseFunc(int(p.recorded.First), r.codes.Usual.Width(), (*vaultQueue).answering)
-	other.shape, other.large = r.codes.On(answering), p.large
+	usable := (*vaultQueue).answering
+	if p.has(usable) {
+		usable = (*vaultQueue).steady
+	}
+	other, found := r.chooseFunc(int(p.recorded.First), r.codes.Usual.Width(), usable)
+	other.shape, other.large = r.codes.On(found), p.large
 	if other.hasStandIns() {
 		other = r.sturdiest(other)
 	}
-	return other, answering >= other.quorum()
+	return other, found >= other.quorum()
 }
