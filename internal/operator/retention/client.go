@@ -85,6 +85,7 @@ type Client struct {
 
 	confirmationTime   confirmationTime // of hedged blocks, but for large requests
 	largeTime          confirmationTime // of those, and of recipes
+	watch              watch
 	renewals, lateness budget
 	outOfSpace         atomic.Bool // see OutOfSpace
 	takesSeeds         atomic.Bool // see SeedErr

@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -20,8 +19,6 @@ const (
 	// takes, and for leastLateAfter at least. So when all vaults slow down, they are not given twice the work.
 	leastLateAfter = 10 * time.Millisecond
 	lateFactor     = 3
-	// hedgeRecheck is how often a block that is overdue looks for other vaults.
-	hedgeRecheck = 2 * time.Millisecond
 )
 
 // confirmationTime is a moving average of how long blocks wait for their confirmation. It is updated without a lock,
@@ -80,14 +77,14 @@ type hedge struct {
 	sending   sync.Mutex
 	twinCoder *shard.Coder
 
-	// mu guards the rest. Outcomes arrive under a vaultQueue's lock, so no such lock may be taken while mu is held.
-	mu       sync.Mutex
-	sides    [2]hedgeSide // by shard.Side; changed only while sending is held too
-	tally    *shard.Tally
-	waiting  []waitingBlock // the blocks that are not confirmed, oldest first
-	watching bool           // a call of check is scheduled
-	last     uint64         // the latest block
-	limit    uint64         // the exact limit, once the segment has ended
+	// mu guards the rest. Failures arrive under a vaultQueue's lock, so no such lock may be taken while mu is held.
+	mu      sync.Mutex
+	sides   [2]hedgeSide // by shard.Side; changed only while sending is held too
+	tally   *shard.Tally
+	waiting []waitingBlock // the blocks that are not confirmed, oldest first
+	watched bool           // it is in the client's watch
+	last    uint64         // the latest block
+	limit   uint64         // the exact limit, once the segment has ended
 }
 
 type hedgeSide struct {
@@ -97,7 +94,8 @@ type hedgeSide struct {
 
 type waitingBlock struct {
 	number uint64
-	data   []byte // compressed, and not yet encrypted
+	shards [][]byte // the original's
+	size   int      // compressed
 	conf   *Confirmation
 	since  time.Time
 }
@@ -107,65 +105,64 @@ func (c *Client) newHedge(header shard.Shard, p placement) *hedge {
 	return &hedge{client: c, tally: shard.NewTally(header.Segment.Start), sides: [2]hedgeSide{{header, p}}}
 }
 
-// write queues the segment's next block, given its bytes and the original's shards of them. It copies the bytes.
+// write queues the segment's next block, given its bytes and the original's shards of them. It keeps only the shards.
 func (h *hedge) write(data []byte, shards [][]byte, conf *Confirmation) {
 	h.sending.Lock()
 	defer h.sending.Unlock()
 	h.mu.Lock()
 	h.last = h.tally.Add()
-	b := waitingBlock{number: h.last, data: bytes.Clone(data), conf: conf, since: time.Now()}
+	b := waitingBlock{number: h.last, shards: shards, size: len(data), conf: conf, since: time.Now()}
 	h.waiting = append(h.waiting, b)
-	h.watch()
+	if !h.watched && !h.hasTwin.Load() {
+		h.watched = true
+		h.client.watch.add(h, h.dueAt())
+	}
 	h.mu.Unlock()
 
 	h.client.queue(h.sides[shard.Original].placement, shards, hedgedWrite{h, shard.Original, b.number})
 	if h.hasTwin.Load() {
-		h.writeTwin(b)
+		h.writeTwin(b.number, data)
 	}
 }
 
 // writeTwin queues a block for the twin. The caller holds sending.
-func (h *hedge) writeTwin(b waitingBlock) {
+func (h *hedge) writeTwin(number uint64, data []byte) {
 	twin := h.sides[shard.Twin]
-	twin.header.Block = b.number
-	if b.number == twin.header.Segment.Start {
-		b.data = slices.Concat(shard.TwinPrefix(h.sides[shard.Original].header.Segment), b.data)
+	twin.header.Block = number
+	if number == twin.header.Segment.Start {
+		data = slices.Concat(shard.TwinPrefix(h.sides[shard.Original].header.Segment), data)
 	}
-	h.client.queue(twin.placement, h.twinCoder.Split(twin.header, b.data), hedgedWrite{h, shard.Twin, b.number})
+	h.client.queue(twin.placement, h.twinCoder.Split(twin.header, data), hedgedWrite{h, shard.Twin, number})
 }
 
-// watch schedules a check for when the oldest waiting block is overdue. The caller holds mu.
-func (h *hedge) watch() {
-	if h.watching || len(h.waiting) == 0 || h.hasTwin.Load() {
-		return
-	}
-	h.watching = true
-	lateAfter := min(h.client.lateAfter(h.sides[shard.Original].placement.large), silentAfter)
-	time.AfterFunc(max(hedgeRecheck, lateAfter-time.Since(h.waiting[0].since)), h.check)
+// dueAt returns when the oldest waiting block is overdue. The caller holds mu.
+func (h *hedge) dueAt() time.Time {
+	return h.waiting[0].since.Add(min(h.client.lateAfter(h.sides[shard.Original].placement.large), h.client.leastSilence()))
 }
 
-// check begins the twin if the segment lacks a quorum of prompt vaults, and another placement has one.
-func (h *hedge) check() {
-	h.sending.Lock()
-	defer h.sending.Unlock()
-	if size := h.waitingBytes(); size > 0 {
-		if p, ok := h.client.insteadOf(h.sides[shard.Original].placement, size); ok {
-			h.beginTwin(p)
-		}
-	}
+// check begins the twin if a block is overdue, the segment lacks a quorum of prompt vaults, and another placement has one.
+// Unless the hedge need no longer be watched, it returns when to call it again.
+func (h *hedge) check() (next time.Time, watched bool) {
 	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.watching = false
-	h.watch()
-}
-
-func (h *hedge) waitingBytes() (size int) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.watched = len(h.waiting) > 0 && !h.hasTwin.Load()
+	if !h.watched {
+		h.mu.Unlock()
+		return time.Time{}, false
+	}
+	due, size := h.dueAt(), 0
 	for _, b := range h.waiting {
-		size += len(b.data)
+		size += b.size
 	}
-	return size
+	h.mu.Unlock()
+	if time.Now().Before(due) {
+		return due, true
+	}
+	if p, ok := h.client.insteadOf(h.sides[shard.Original].placement, size); ok {
+		h.sending.Lock()
+		defer h.sending.Unlock()
+		h.beginTwin(p)
+	}
+	return due, true
 }
 
 // insteadOf is [ring.insteadOf] for a write of some size. A large request whose vaults are late, but not silent, gets
@@ -220,8 +217,9 @@ func (h *hedge) beginTwin(p placement) {
 	h.mu.Unlock()
 
 	h.twinCoder = shard.NewCoder(h.client.self.Secrets.Retention[:], header.Segment)
+	original := shard.NewCoder(h.client.self.Secrets.Retention[:], h.sides[shard.Original].header.Segment)
 	for _, b := range waiting {
-		h.writeTwin(b)
+		h.writeTwin(b.number, original.Unsplit(b.shards))
 	}
 	h.client.twins.Add(1)
 	h.client.Flush()
@@ -238,23 +236,28 @@ type hedgedWrite struct {
 // resolve records the write's outcome, and resolves the blocks that are now confirmed, or never will be.
 func (w hedgedWrite) resolve(err error) {
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.tally.Resolve(w.side, w.block, err == nil)
-	for len(w.waiting) > 0 {
-		b := w.waiting[0]
-		if b.number < w.tally.Confirmed() {
+	confirmed, done := w.tally.Confirmed(), make([]waitingBlock, 0, 2)
+	for _, b := range w.waiting {
+		if b.number < confirmed {
 			w.client.timeOf(w.sides[w.side].placement.large).observe(time.Since(b.since))
 			b.conf.extent.Header = w.sides[w.side].header // It is this side that has just confirmed the block.
 			b.conf.extent.Header.Block = b.number
-			b.conf.resolve(nil)
-		} else if w.tally.Failed() {
-			b.conf.resolve(cmp.Or(err, ErrTooFewVaults))
-		} else {
+		} else if !w.tally.Failed() {
 			break
 		}
-		w.waiting = slices.Delete(w.waiting, 0, 1)
+		done = append(done, b)
 	}
+	w.waiting = slices.Delete(w.waiting, 0, len(done))
 	w.sendMarks()
+	w.mu.Unlock()
+	for _, b := range done { // Their sequence keeps them in order, should another goroutine overtake this one.
+		if b.number < confirmed {
+			b.conf.resolve(nil)
+		} else {
+			b.conf.resolve(cmp.Or(err, ErrTooFewVaults))
+		}
+	}
 }
 
 // end notes that the segment has ended, with that exact limit.

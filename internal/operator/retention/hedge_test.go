@@ -39,7 +39,7 @@ func newFakeRing(t *testing.T, n int) *fakeRing {
 
 func (f *fakeRing) write() *Confirmation {
 	conf, data := new(sequence).add(), []byte("block")
-	f.hedge.write(data, shard.NewCoder(nil, f.header.Segment).Split(f.header, data), conf)
+	f.hedge.write(data, shard.NewCoder(f.self.Secrets.Retention[:], f.header.Segment).Split(f.header, data), conf)
 	f.header.Block++
 	return conf
 }

@@ -153,7 +153,9 @@ func (c *Client) leastSilence() time.Duration {
 }
 
 // has reports whether a quorum of the placement's vaults is good.
-func (p placement) has(good func(*vaultQueue) bool) bool { return countFunc(p.vaults, good) >= p.quorum() }
+func (p placement) has(good func(*vaultQueue) bool) bool {
+	return countFunc(p.vaults, good) >= p.quorum()
+}
 
 // aroundSilence returns a placement and a code that do without silent vaults, if p has too many of those.
 func (r *ring) aroundSilence(p placement) (_ placement, ok bool) {

@@ -60,7 +60,7 @@ func Fingerprint(key []byte) uint64 {
 	return binary.BigEndian.Uint64(must(hkdf.Key(sha256.New, key, nil, "tapseal retention fingerprint", 8)))
 }
 
-// must is for calls that fail only on a bad key or output size. Those sizes are constants here.
+// must is for calls that fail only on arguments that this package never gives them.
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -122,6 +122,15 @@ func (c *Coder) Join(dst []byte, shards []Shard) ([]byte, error) {
 		return nil, ErrDamaged
 	}
 	return dst, nil
+}
+
+// Unsplit returns the block of which Split has made a stripe, in this process.
+func (c *Coder) Unsplit(stripe [][]byte) []byte {
+	shards := make([]Shard, len(stripe))
+	for i, encoded := range stripe {
+		shards[i], _, _ = Parse(encoded) // If that fails, so does Join.
+	}
+	return must(c.Join(nil, shards))
 }
 
 // Rebuild returns the encoding of a stripe's shard at index, the same bytes
