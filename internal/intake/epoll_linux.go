@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -60,10 +61,13 @@ func (p *epoller) wake(id int32) {
 	_, _ = unix.Write(p.bell, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // fails only if it has been rung already
 }
 
-func (p *epoller) wait(block bool) []int32 {
+func (p *epoller) wait(limit time.Duration) []int32 {
 	timeout := 0
-	if block {
+	if limit == forever {
 		timeout = -1
+	} else if limit > 0 { // EpollWait counts whole milliseconds. If these calls fail, the wait is only longer or shorter.
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(maxLinger/20), 0, 0, 0) // The thread may have been started with far more.
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.fd), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(limit))), nil)
 	}
 	n, _ := unix.EpollWait(p.fd, p.events[:], timeout) // fails only if a signal interrupts it
 	events := p.events[:max(n, 0)]

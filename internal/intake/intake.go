@@ -22,6 +22,8 @@ const (
 	heavyBytes = 128 << 10
 	// stuckAfter is how long a pass may take before the loop counts as stuck, as it is behind a hung disk.
 	stuckAfter = 100 * time.Millisecond
+
+	forever = -1
 )
 
 // A Loop turns its streams' messages into items, and commits those in groups. Its goroutine runs while it has streams.
@@ -31,6 +33,8 @@ type Loop[Item any] struct {
 	// Wary is for peers that may be hostile. Each has one short turn in a pass, however many streams it opens. A stream
 	// that brings more is read and committed aside, so take and commit must be safe for concurrent use.
 	Wary bool
+	// Lingers lets it wait a moment for other streams, so that they share a commit: see linger.go.
+	Lingers bool
 
 	commit func([]Item)
 	origin time.Time
@@ -48,8 +52,9 @@ type poller interface {
 	add(id int32, s *rpc.Stream) (source, error)
 	// wake makes the present or the next wait return that id.
 	wake(id int32)
-	// wait returns the streams that may have something to read, each once. If block is set, it waits for one.
-	wait(block bool) []int32
+	// wait returns the streams that may have something to read, each once. It waits for one for at most limit, which may
+	// be 0 or forever.
+	wait(limit time.Duration) []int32
 	close()
 }
 
@@ -146,26 +151,43 @@ func (l *Loop[Item]) find(found []*member[Item], ids []int32) ([]*member[Item], 
 func (l *Loop[Item]) run(p poller) {
 	var ready []*member[Item]
 	var items []Item
+	var bursts bursts
+	var linger time.Duration
 	for running := true; ; {
-		prompt := l.Behind() < stuckAfter // After a long commit, the loop is behind until it has read again.
-		if prompt {
+		limit := linger
+		if linger == 0 && l.Behind() < stuckAfter { // After a long commit, the loop is behind until it has read again.
+			limit = forever
 			l.looked.Store(0)
 		}
-		ready, running = l.find(ready[:0], p.wait(prompt))
+		ready, running = l.find(ready[:0], p.wait(limit))
 		if !running {
-			return
+			return // Nobody is left to hear of any items.
 		}
-		began := int64(time.Since(l.origin))
+		now := time.Now()
+		began := int64(now.Sub(l.origin))
 		l.looked.CompareAndSwap(0, began)
 		if l.Wary {
 			ready = l.sift(ready, p)
 		}
 		for _, m := range ready {
+			had := len(items)
 			items = m.turn(items, p, l.Wary)
+			if l.Lingers && len(items) > had {
+				bursts.note(&m.attendance, now)
+			}
 		}
 		l.looked.Store(began)
-		if len(items) > 0 {
-			l.commit(items)
+		linger = 0
+		if len(items) == 0 {
+			continue
+		}
+		linger = bursts.linger(now)
+		if linger > 0 {
+			continue
+		}
+		l.commit(items)
+		if l.Lingers {
+			bursts.committed(time.Since(now))
 		}
 		clear(items)
 		items = items[:0]

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -47,9 +48,14 @@ func (p *portablePoller) wake(id int32) {
 	sleep.Wake(p.bell)
 }
 
-func (p *portablePoller) wait(block bool) []int32 {
-	if block {
+func (p *portablePoller) wait(limit time.Duration) []int32 {
+	if limit == forever {
 		<-p.bell
+	} else if limit > 0 {
+		select {
+		case <-p.bell:
+		case <-time.After(limit):
+		}
 	}
 	p.ready = p.woken.swap(p.ready)
 	return p.ready

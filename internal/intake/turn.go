@@ -21,6 +21,8 @@ type member[Item any] struct {
 	aside  atomic.Bool // another goroutine is taking its turn
 	named  atomic.Bool // the poller has named it since it was set aside
 
+	attendance attendance
+
 	left int // how much more may be read in this turn
 	load int // bytes read since the last light turn that gave an item
 
