@@ -45,13 +45,14 @@ var mayDestroy = map[string]string{
 	"vault.outliveEarlier":    "an empty marker, whose work is done",
 	"vault.noticeCovered":     "an empty marker, once the vault has caught up",
 	"logstore.Remove":         "it only passes on a call, whose caller is checked",
-	"store.remove":            "every segment in the file has expired",
+	"store.free":              "every segment in the file has expired, or it is a spare",
+	"store.keepAsSpare":       "every segment in the file has expired",
+	"store.shorten":           "the file has been freed, or its end is the unused part of a spare",
 	"store.removeIndex":       "a scan of the file rebuilds its index",
 	"store.removeTally":       "only fsck reads a tally",
 	"store.dropOrphanIndexes": "an index is of no use without its file, and only fsck reads a tally",
-	"store.create":            "the new file is still empty",
-	"store.write":             "the tail was never acknowledged",
-	"store.finish":            "the tail holds only preallocated zeros",
+	"store.create":            "the new file is still empty, or a spare",
+	"store.finish":            "the tail holds only zeros, noise, or a write that was never acknowledged",
 }
 
 // fileLayerViolations returns where a file goes around internal/disk. If source is nil, the file is read from disk.

@@ -86,7 +86,8 @@ func TestABusyOrDistantSiteWritesNoTwins(t *testing.T) {
 		for _, every := range []time.Duration{4 * ms, 45 * ms, 300 * ms} {
 			synctest.Test(t, func(t *testing.T) {
 				f := racked(t)
-				if f.stream(6*time.Second, every, wait); f.twins.Load() > 0 {
+				f.stream(6*time.Second, every, wait)
+				if f.twins.Load() > 0 {
 					t.Errorf("%s, with a write every %v: there is a twin", name, every)
 				}
 			})

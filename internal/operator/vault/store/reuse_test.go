@@ -124,7 +124,8 @@ func crashed(t *testing.T) (dir string, s *Store, active *file) {
 	}
 	t.Cleanup(s.Close)
 	put(t, s, 20, 23, 700)
-	if active = s.active[small]; !active.reused {
+	active = s.active[small]
+	if !active.reused {
 		t.Fatal("the file is not reused")
 	}
 	return dir, s, active
