@@ -129,10 +129,14 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	}
 	isNews := func(b *bookmark) bool { return req.Bookmark != nil && s.guard.mayGive(b, caller.Name, word.Holds) }
 	last := s.guard.bookmark.Load()
-	if req.Nonce != notice.nonce || s.local().DoubtsItsDisk() || isNews(last) {
+	newBookmark := last.replaced
+	if caller.Role == wire.Tap && word.Holds > 0 && !reply.LacksRecords && heard.anyInTouch() { // Others take each one at once, and taps are many.
+		newBookmark = nil
+	}
+	if req.Nonce != notice.nonce || s.local().DoubtsItsDisk() || newBookmark != nil && isNews(last) {
 		notice = nil
 	}
-	reply.Spares = s.listSpares(ctx, req.Spares, notice, last)
+	reply.Spares = s.listSpares(ctx, req.Spares, notice, newBookmark)
 	state, notice := s.local(), s.reminders.notice.Load()
 	unknown := func(vault string) bool { return !state.HasReminded(vault) }
 	reply.AwaitsVaults = state.DoubtsItsDisk() || slices.ContainsFunc(state.Accord.Directory().StayingNames(wire.Vault), unknown)

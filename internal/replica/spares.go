@@ -41,7 +41,7 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 
 // listSpares returns those that the caller lacks. If there are none, it holds the call until the notice or the bookmark is
 // replaced, or for a little longer than that should take. The notice is nil for no wait.
-func (s *service) listSpares(ctx context.Context, known *pb.Spares, n *notice, b *bookmark) (listed *pb.Spares) {
+func (s *service) listSpares(ctx context.Context, known *pb.Spares, n *notice, newBookmark <-chan struct{}) (listed *pb.Spares) {
 	failing := known.GetFailing()
 	for revision, over := s.revisionAt(known.GetCursor()), time.After(quorum.PollHold+rules.TickEvery); ; {
 		var changed <-chan struct{}
@@ -60,7 +60,7 @@ func (s *service) listSpares(ctx context.Context, known *pb.Spares, n *notice, b
 		case <-changed:
 			continue
 		case <-n.replaced:
-		case <-b.replaced:
+		case <-newBookmark:
 		case <-over:
 		case <-ctx.Done():
 		}
