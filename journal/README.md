@@ -76,6 +76,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less. **Its rounds were replaced by [rounds](rounds.md)** |
 | [price-of-a-commit](price-of-a-commit.md) | How close can a commit come to one message and one sync? | About 1.5 times that: replicas read while they sync, and join the batches that have queued. **Replaced in part by [intake](intake.md)** |
 | [intake](intake.md) | Can vaults and replicas cost what their messages and syncs do? | No. Fewer threads and rare verification save a fifth of the cores with 64 links. With eight, rounds of 4 ms spend that and more |
+| [cheaper-commits](cheaper-commits.md) | What is left to save in a commit, and in an idle cluster? | The check of a tap's own heads, and little else. An idle cluster's cost is its many cold wake-ups |
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
 | [frame-in-the-tap](frame-in-the-tap.md) | Why does a paced frame take 11 ms in a tap? | Hashing on one thread, cache misses, and several packets to each connection. Spacing writes was not kept |
 | [pieces](pieces.md) | What do a token and a prompt cost, and why do paced streams have gaps? | Mostly cache misses, so compression keeps no table; threads wait for a processor |
