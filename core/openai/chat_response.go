@@ -26,7 +26,8 @@ type ChatEncoder struct {
 	choice       int64        // the index of the one that is being written
 	earlierCalls int          // how many of the calls were in earlier choices
 	steps        []link.Event // for the next chunk
-	prepared     [][]byte     // see Prepare
+	long         bool         // see IsLong
+	inLogprobs   bool         // the response so far ends inside those of a long chat's choice
 	sent         uint32       // how many tokens came before those
 	events       link.Decoder
 	room         [144]byte // holds head, unless the model's name is long
@@ -66,12 +67,23 @@ func ChatFinish(reason wire.FinishReason, calls int) string {
 }
 
 func (e *ChatEncoder) Whole(b []byte, p link.Piece) []byte {
-	b = append(b, e.Head...)
-	for choice := range p.Choices() {
-		b = e.appendChoice(separate(b), choice)
-		e.endChoice()
+	e.long = e.IsLong(len(p.Text))
+	return appendChatUsage(append(e.appendChoices(b, p), ']'), p.Usage, p.Cached)
+}
+
+// appendChoices appends what a piece adds to an unstreamed response.
+func (e *ChatEncoder) appendChoices(b []byte, p link.Piece) []byte {
+	if !e.inLogprobs {
+		b = append(b, e.Head...)
 	}
-	return appendChatUsage(append(b, ']'), p.Usage, p.Cached)
+	for choice := range p.Choices() {
+		if e.long {
+			b = e.appendLongChoice(b, choice)
+		} else {
+			b = e.appendChoice(separate(b), choice)
+		}
+	}
+	return b
 }
 
 func (e *ChatEncoder) endChoice() {
@@ -80,6 +92,23 @@ func (e *ChatEncoder) endChoice() {
 
 // appendChoice appends one choice of an unstreamed response.
 func (e *ChatEncoder) appendChoice(b []byte, p link.Piece) []byte {
+	b, calls := e.appendMessage(strconv.AppendInt(append(b, `{"index":`...), e.choice, 10), p)
+	b = append(b, `,"logprobs":`...)
+	if e.logprobs {
+		b = e.appendLogprobs(b, logprobsIn(p.Text))
+	} else {
+		b = append(b, "null"...)
+	}
+	return e.closeChoice(b, p.Finish, calls)
+}
+
+func (e *ChatEncoder) closeChoice(b []byte, reason wire.FinishReason, calls int) []byte {
+	e.endChoice()
+	return append(AppendString(append(b, `,"finish_reason":`...), ChatFinish(reason, calls)), '}')
+}
+
+// appendMessage appends a choice's member message, and returns how many calls that has.
+func (e *ChatEncoder) appendMessage(b []byte, p link.Piece) (_ []byte, callCount int) {
 	var reasoning, content []byte
 	var calls [][2][]byte // the name and the arguments of each
 	for event := range e.events.Events(p.Text) {
@@ -94,7 +123,6 @@ func (e *ChatEncoder) appendChoice(b []byte, p link.Piece) []byte {
 			calls[len(calls)-1][1] = event.Text
 		}
 	}
-	b = strconv.AppendInt(append(b, `{"index":`...), e.choice, 10)
 	b = append(b, `,"message":{"role":"assistant","content":`...)
 	if len(content) == 0 && len(calls) > 0 {
 		b = append(b, "null"...)
@@ -109,13 +137,7 @@ func (e *ChatEncoder) appendChoice(b []byte, p link.Piece) []byte {
 			return e.appendNewCall(append(b, '{'), call[0], call[1])
 		})
 	}
-	b = append(b, `,"refusal":null},"logprobs":`...)
-	if e.logprobs {
-		b = e.appendLogprobs(b, logprobsIn(p.Text))
-	} else {
-		b = append(b, "null"...)
-	}
-	return append(AppendString(append(b, `,"finish_reason":`...), ChatFinish(p.Finish, len(calls))), '}')
+	return append(b, `,"refusal":null}`...), len(calls)
 }
 
 // appendNewCall appends the last members of a tool call, with the next id, and closes its object.

@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // logprobsIn returns the note of each token that a piece's text reports.
@@ -18,24 +19,39 @@ func logprobsIn(text []byte) (steps []link.Event) {
 	return steps
 }
 
-// Prepare encodes the log-probabilities in a piece of an unstreamed chat ahead of the last. A million take a tenth of a
-// second, and a gateway's other answers would wait meanwhile.
-func (e *ChatEncoder) Prepare(text []byte) {
-	for _, step := range logprobsIn(text) {
-		e.prepared = append(e.prepared, appendStep(step, make([]byte, 0, 4*len(step.Text))))
+// longChat is the bytes of output beyond which an unstreamed chat has each choice's log-probabilities before its message, as
+// a gateway sends them. Its response can then be written and hashed a piece at a time. A million take a tenth of a second, for
+// which the gateway's other answers would wait.
+const longChat = 128 << 10
+
+// IsLong reports whether an unstreamed chat is that long, with so many more bytes than [ChatEncoder.Ahead] has had.
+func (e *ChatEncoder) IsLong(more int) bool { return e.logprobs && (e.long || more > longChat) }
+
+// Ahead appends a long chat's response as far as a piece that is not its last. b must hold all of the response so far.
+func (e *ChatEncoder) Ahead(b []byte, p link.Piece) []byte {
+	e.long = true
+	return e.appendChoices(b, p)
+}
+
+// appendLongChoice appends the next part of a long chat's choice. Only its last part has anything but log-probabilities.
+func (e *ChatEncoder) appendLongChoice(b []byte, p link.Piece) []byte {
+	if !e.inLogprobs {
+		b = append(strconv.AppendInt(append(separate(b), `{"index":`...), e.choice, 10), `,"logprobs":{"content":[`...)
 	}
+	for _, step := range logprobsIn(p.Text) {
+		b = appendStep(step, separate(b))
+	}
+	e.inLogprobs = p.Finish == wire.Open
+	if e.inLogprobs {
+		return b
+	}
+	b, calls := e.appendMessage(append(b, `],"refusal":null}`...), p)
+	return e.closeChoice(b, p.Finish, calls)
 }
 
 // appendLogprobs appends the value of a chat choice's member logprobs.
 func (e *ChatEncoder) appendLogprobs(b []byte, steps []link.Event) []byte {
-	b = appendList(append(b, `{"content":`...), steps, func(step link.Event, b []byte) []byte {
-		if len(e.prepared) == 0 {
-			return appendStep(step, b)
-		}
-		b, e.prepared = append(b, e.prepared[0]...), e.prepared[1:]
-		return b
-	})
-	return append(b, `,"refusal":null}`...)
+	return append(appendList(append(b, `{"content":`...), steps, appendStep), `,"refusal":null}`...)
 }
 
 func appendStep(note link.Event, b []byte) []byte {

@@ -2,8 +2,10 @@ package openai_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -166,6 +168,45 @@ func TestResponsesShowEveryChoiceAndNumber(t *testing.T) {
 			if !bytes.Contains(got, []byte(want)) {
 				t.Errorf("%s: there is no %s in %s", request, want, got)
 			}
+		}
+	}
+}
+
+func TestALongChatIsTheSameHoweverItIsDivided(t *testing.T) {
+	q, d, err := admitTask(`chat "n":3,"logprobs":true`, everyTask)
+	if err != nil {
+		t.Fatal(err)
+	}
+	note := textOf(link.LogprobsNote([]link.Logprob{{Token: bytes.Repeat([]byte("a"), 50), Value: -1}}))
+	notes := bytes.Repeat(note, 1000)
+	ending := textOf(link.Event{Text: []byte("b")}, link.Event{Kind: link.ToolCall, Text: []byte("f")}, link.EndNote(wire.Length))
+	text := slices.Concat(notes, ending, notes, ending, notes, []byte("c"))
+	whole := respondToTask(q, d, text)
+
+	// It says what a chat in the usual order would.
+	var long, usual struct{ Choices []map[string]any }
+	e := d.NewEncoder(q, wire.Salt{}).(*openai.ChatEncoder)
+	if !e.IsLong(len(text)) || json.Unmarshal(whole, &long) != nil || len(long.Choices) != 3 {
+		t.Fatalf("got %.300s", whole)
+	}
+	json.Unmarshal(respondToTask(q, d, slices.Concat(note, ending, note, ending, note, []byte("c"))), &usual)
+	for i, choice := range usual.Choices {
+		logprobs := choice["logprobs"].(map[string]any)
+		logprobs["content"] = slices.Repeat(logprobs["content"].([]any), 1000)
+		if !reflect.DeepEqual(choice, long.Choices[i]) {
+			t.Errorf("choice %d differs", i)
+		}
+	}
+
+	for _, size := range []int{len(note), 7 * len(note), len(notes), len(notes) + len(ending) + len(note), len(text)} {
+		e, rest := d.NewEncoder(q, wire.Salt{}).(*openai.ChatEncoder), text
+		var got []byte
+		for link.LogprobsEnd(rest) > 0 {
+			n := max(link.LogprobsEnd(rest[:min(size, len(rest))]), link.LogprobsEnd(rest[:min(len(ending)+len(note), len(rest))]))
+			got, rest = e.Ahead(got, link.Piece{Text: rest[:n]}), rest[n:]
+		}
+		if got = e.Whole(got, link.Piece{Text: rest, Finish: wire.Stop, Usage: wire.Usage{Prompt: 3}}); !bytes.Equal(got, whole) {
+			t.Errorf("in pieces of %d bytes, it has %d bytes, and not %d", size, len(got), len(whole))
 		}
 	}
 }

@@ -8,7 +8,6 @@ These are among [the known issues](../../docs/known-issues.md).
 
 - [Each amendment cost in proportion to all before it](amendments-got-ever-dearer.md)
 - [The office's archive repeated every amendment in every bundle](archive-repeats-every-amendment.md)
-- [A very large unstreamed chat delayed its gateway's other requests (open in part)](large-unstreamed-chat-delays-others.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 
 ## Not bugs, but limits
@@ -614,6 +613,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [After an upgrade, no server had an earlier profile](earlier-profile-had-no-server.md)
 - [An earlier profile still had no server, if it wrote its version or its template otherwise](earlier-profile-written-otherwise.md)
 - [One large batch of embeddings held up every chat on its gateway](embeddings-hold-up-chats.md)
+- [A very large unstreamed chat delayed its gateway's other requests](large-unstreamed-chat-delays-others.md)
 - [`engine check` tried neither the prefix cache nor adapters](engine-check-skips-cache-and-adapters.md)
 - [The tests of real engines starved each other](engines-tests-starve-each-other.md)
 - [`explain` named only an answer's first server](explain-names-one-server.md)

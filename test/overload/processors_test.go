@@ -52,5 +52,7 @@ func TestAVeryLargeUnstreamedChatDelaysNoOther(t *testing.T) {
 	}
 	slices.Sort(slowest)
 	t.Log("the slowest beside each took", slowest)
-	knownbug.MayShow(t, within(25*time.Millisecond, slowest[len(slowest)/2]), "answers took")
+	if err := within(25*time.Millisecond, slowest[len(slowest)/2]); err != nil {
+		t.Error(err)
+	}
 }

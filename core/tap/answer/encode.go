@@ -38,7 +38,7 @@ type progress struct {
 	outOfRoom bool   // a piece could not be encoded, so no later one may be
 	deferred  []byte // text that waits for the client to catch up; see maxUnread
 	sent      link.Sent
-	vectors   []byte // the start of a response with embeddings, which is withheld until the last
+	vectors   []byte // the start of a response with embeddings, or of a long chat, which is withheld until the last
 }
 
 // A meter is what a line of usage says besides the counts.
@@ -146,8 +146,9 @@ func (w *Writer) Undo(part *Part, undo *Undo) {
 
 // encode is Encode for a caller that holds w.mu. h is nil if no receipt will be made.
 func (w *Writer) encode(h *link.Hasher, arena []byte, part *Part, p *link.Piece) []byte {
-	waits := p.Finish == wire.Open && (w.stream && w.client.Unread() > maxUnread || !w.stream && link.LogprobsEnd(p.Text) > 0)
-	prepared := w.prepared()
+	chat, _ := w.encoder.(*openai.ChatEncoder)
+	long := !w.stream && chat != nil && chat.IsLong(len(w.deferred)+len(p.Text))
+	waits := p.Finish == wire.Open && (w.stream && w.client.Unread() > maxUnread || !w.stream && !long && link.LogprobsEnd(p.Text) > 0)
 	if !waits && w.deferred != nil {
 		p = new(*p)
 		p.Text, w.deferred = append(w.deferred, p.Text...), nil
@@ -156,18 +157,21 @@ func (w *Writer) encode(h *link.Hasher, arena []byte, part *Part, p *link.Piece)
 		*part, w.outOfRoom = Part{noRoom: true}, true
 		return arena
 	}
-	*part = Part{own: w.embeds || len(p.Text) > largePiece}
+	*part = Part{own: w.embeds || long || len(p.Text) > largePiece}
 	b, start := arena, len(arena)
 	if part.own && !waits {
-		b, start = slices.Grow(w.vectors, prepared+len(p.Text)+len(p.Text)/8+jsonOverhead), 0
+		b, start = slices.Grow(w.vectors, len(p.Text)+len(p.Text)/8+jsonOverhead), 0
+	}
+	if long && cap(b)-len(b) < encodedByte*len(p.Text) { // Append would copy all of it for nearly every piece.
+		b = slices.Grow(b, len(b)+encodedByte*len(p.Text))
 	}
 	hashed, complete, last := len(b), p.Finish.Complete(), p.Finish != wire.Open
 	switch {
 	case waits:
 		w.deferred = append(w.deferred, p.Text...)
-		if chat, ok := w.encoder.(*openai.ChatEncoder); ok && !w.stream {
-			chat.Prepare(p.Text)
-		}
+	case long && !last:
+		b = chat.Ahead(b, *p)
+		w.vectors, start = b, len(b)
 	case !w.stream && complete:
 		b, w.vectors = w.encoder.Whole(b, *p), nil
 	case w.embeds && !last:
@@ -237,17 +241,9 @@ func (w *Writer) fitsPiece(p *link.Piece) bool {
 	return w.client.Fits(w.holds(), text*encodedByte+events*encodedEvent)
 }
 
-// prepared returns about how many bytes [openai.ChatEncoder.Prepare] has made.
-func (w *Writer) prepared() int {
-	if w.stream {
-		return 0
-	}
-	return 4 * len(w.deferred)
-}
-
 // holds returns how many bytes of the response are on this side of the server. The caller holds w.mu.
 func (w *Writer) holds() int {
-	n := w.backendHolds + w.withheld + len(w.vectors) + len(w.deferred) + w.prepared()
+	n := w.backendHolds + w.withheld + len(w.vectors) + len(w.deferred)
 	if w.keeper != nil {
 		n += w.keeper.Kept
 	}
