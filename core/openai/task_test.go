@@ -205,7 +205,8 @@ func TestALongChatIsTheSameHoweverItIsDivided(t *testing.T) {
 			n := max(link.LogprobsEnd(rest[:min(size, len(rest))]), link.LogprobsEnd(rest[:min(len(ending)+len(note), len(rest))]))
 			got, rest = e.Ahead(got, link.Piece{Text: rest[:n]}), rest[n:]
 		}
-		if got = e.Whole(got, link.Piece{Text: rest, Finish: wire.Stop, Usage: wire.Usage{Prompt: 3}}); !bytes.Equal(got, whole) {
+		got = e.Whole(got, link.Piece{Text: rest, Finish: wire.Stop, Usage: wire.Usage{Prompt: 3}})
+		if !bytes.Equal(got, whole) {
 			t.Errorf("in pieces of %d bytes, it has %d bytes, and not %d", size, len(got), len(whole))
 		}
 	}
