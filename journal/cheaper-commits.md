@@ -10,7 +10,7 @@ A profile of 12 writers and 4 replicas in one process, with real sockets and syn
 
 | | Share | What was done |
 |---|---|---|
-| The tap verifies its own head | 21% | Now about a third of that: see below |
+| The tap verifies its own head | 21% | Now 28 µs, where it took 75: see below |
 | Syncs, in the tap and the replicas | 13% | The tap's copy goes over zeros that were written ahead, with `fdatasync`, on one thread and not two |
 | Eight writes to sockets | 9% | Nothing: each is needed |
 | The replicas hash, check and journal the records | 13% | One large copy no longer goes to the heap |
@@ -21,6 +21,8 @@ A profile of 12 writers and 4 replicas in one process, with real sockets and syn
 By itself it cut that profile's whole cost from 809 and 813 µs a batch to 769 and 718.
 
 **No timer for a frame.** Each wait had made a channel and a timer, and each batch had started and stopped a ticker. The writer now keeps the safe size in one word, and calls the tap when it grows. While only heartbeats flow, it checks its timeouts on the process's usual beat.
+
+**The tap's file is replaced less often.** Each seal had it copy what was still unsealed to a new file, with three syncs, while answers waited. It now does that once 16 MiB are sealed, or a lane has ended. Two files in turn would spare even that, but would need marks against old bytes, and another format. Not timed alone.
 
 **Streams.** A message can be posted already encoded, and received without a copy. Packets that leave together share a TLS record, and a stream that has just written sends no heartbeat.
 
@@ -55,7 +57,7 @@ That is about 6%, and the ranges overlap. The vaults, which had not changed, var
 
 | Tried, *quiet*, beside the usual settings in each of six runs | Cores, against those |
 |---|---|
-| One thread in every process | −7% at the median, and from +1% to −10%. A fifth fewer runs. A sync then stops all else |
+| One thread in every process | −8% at the median, and from +1% to −10%. A fifth fewer runs. A sync then stops all else |
 | Two threads in every process | From 0 to +15% |
 | The collector's usual headroom, so that less memory is cold | No change |
 

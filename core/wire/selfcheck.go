@@ -8,7 +8,7 @@ import (
 	"filippo.io/edwards25519"
 )
 
-// A HeadChecker lets a tap verify its own heads in a third of the usual time. It is not safe for concurrent use.
+// A HeadChecker lets a tap verify its own heads in under half the usual time. It is not safe for concurrent use.
 //
 // A signature (R, S) is valid if R = [S]B - [k]A, where B is the curve's base point, A the public key, and k a hash of R, A and
 // the message. Whoever knows the secret a, with A = [a]B, can compute that point as [S - ka]B, from the table for B alone.

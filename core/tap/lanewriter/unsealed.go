@@ -19,6 +19,7 @@ const (
 	runBytes     = 256 << 10 // the size at which a run takes no more batches
 	resendBytes  = 2 << 20   // about the most records in one message
 	maxUnwritten = 64 << 20  // while the disk fails, the oldest runs in memory are given up beyond this
+	maxSealed    = 16 << 20  // the file is replaced once it has so much that is no longer needed; answers wait for that
 
 	// diskPatience is how long the disk may take to write and sync. After that it counts as failing, until it is quick again.
 	diskPatience = 120 * time.Millisecond
@@ -44,6 +45,7 @@ type Unsealed struct {
 	next      runStart // what a new run would begin with
 	firstLive uint64   // the first lane that this process has begun, or 0
 	unwritten int      // the bytes of all the runs' tails
+	sealed    int64    // the bytes that the file has of runs that a seal has made needless
 	stale     bool     // the file must be replaced, and not appended to
 	unsaved   bool     // something has changed since the last save began
 
@@ -163,10 +165,18 @@ func (u *Unsealed) Forget(seal *wire.Seal) {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.drop(func(r *run) bool {
+	isSealed := func(r *run) bool {
 		e := seal.Entry(r.claim.Lane)
 		return seal.ClosedEarlier(r.claim.Lane) || e != nil && (e.Closed || r.size <= e.Head.Size)
+	}
+	u.runs = slices.DeleteFunc(u.runs, func(r *run) bool { // The file may keep those of the present lane for a while.
+		lingers := isSealed(r) && r.claim.Lane == u.next.claim.Lane && len(r.tail) == 0 && u.sealed < maxSealed
+		if lingers {
+			u.sealed += r.written
+		}
+		return lingers
 	})
+	u.drop(isSealed)
 }
 
 // Kept describes what is kept, given how far the latest lane is committed. It adds the first of the records that a

@@ -20,7 +20,8 @@ import (
 )
 
 // UnsealedFile is the file, in a tap's data folder, of its unsealed records. It is a series of entries, each with its
-// length and checksum, and then perhaps zeros. Each run of the tap, and each seal, begins a new file, so it never has old bytes.
+// length and checksum, and then perhaps zeros. A file is only appended to or replaced, and each run of the tap replaces it,
+// so it never has old bytes after its end.
 const UnsealedFile = "unsealed"
 
 // An entry is the start of a run, or else a batch.
@@ -207,14 +208,13 @@ func (u *Unsealed) write() (_ node.File, upTo runStart, _ error) {
 	for first > 0 && (stale || len(u.runs[first-1].tail) > 0) {
 		first--
 	}
-	var end int64
-	if first > 0 {
-		end = u.runs[first-1].offset + u.runs[first-1].written
-	}
 	runs, upTo := copiesOf(u.runs[first:]), u.next
-	u.stale = false
+	if stale {
+		u.stale, u.sealed = false, 0
+	}
 	u.mu.Unlock()
 
+	var end int64 // at first, where the file has the first of the runs
 	var err error
 	if stale {
 		u.using.Lock()
@@ -224,7 +224,7 @@ func (u *Unsealed) write() (_ node.File, upTo runStart, _ error) {
 		for _, r := range runs {
 			u.buffer = append(u.buffer, r.tail...)
 		}
-		u.end.End = end + runs[0].written
+		end = u.end.End - runs[0].written
 		err = u.end.Append(u.buffer)
 		u.buffer = nonblock.Emptied(u.buffer)
 	}
@@ -270,6 +270,6 @@ func (u *Unsealed) replace(runs []runCopy) (kept []runCopy, _ error) {
 	if u.file != nil {
 		go u.file.Close() // which frees its blocks, and that takes long if there are many
 	}
-	u.file, u.end = file, overwrite.Tail{File: file, Length: int64(len(all))}
+	u.file, u.end = file, overwrite.Tail{File: file, End: int64(len(all)), Length: int64(len(all))}
 	return kept, nil
 }
