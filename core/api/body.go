@@ -1,17 +1,12 @@
 package api
 
 import (
-	"errors"
-	"io"
 	"math/bits"
-	"os"
 	"sync"
 	"time"
-
-	"github.com/tapseal/tapseal/core/openai"
 )
 
-// This file reads requests' bodies, and bounds the memory that they hold.
+// This file bounds the memory that requests' bodies hold.
 
 // A reservation is one call's share of the server's limits: one of MaxCalls, and some of MaxBytes and MaxOpenBytes. Its
 // holder must release it exactly once, when the response has been written or abandoned.
@@ -26,6 +21,23 @@ type reservation struct {
 // bodies has a pool of buffers for each power of two.
 var bodies [bits.UintSize]sync.Pool
 
+// borrow returns a buffer of at least some size, which is positive.
+func borrow(size int) *[]byte {
+	class := bits.Len(uint(size - 1))
+	if memory, ok := bodies[class].Get().(*[]byte); ok {
+		return memory
+	}
+	return new(make([]byte, 1<<class))
+}
+
+// giveBack returns what borrow gave, unless that is nil, and makes it nil.
+func giveBack(memory **[]byte) {
+	if *memory != nil {
+		bodies[bits.Len(uint(len(**memory)-1))].Put(*memory)
+		*memory = nil
+	}
+}
+
 // enlarge gives a body more capacity, up to limit, and reports whether there is room for that. The bytes stay
 // reserved either way, until release is called.
 func (t *reservation) enlarge(body *[]byte, limit int) bool {
@@ -38,22 +50,11 @@ func (t *reservation) enlarge(body *[]byte, limit int) bool {
 			return false
 		}
 	}
-	class := bits.Len(uint(room - 1))
-	memory, _ := bodies[class].Get().(*[]byte)
-	if memory == nil {
-		memory = new(make([]byte, 1<<class))
-	}
+	memory := borrow(room)
 	*body = append((*memory)[:0:room], *body...)
-	t.recycle()
+	giveBack(&t.memory)
 	t.memory = memory
 	return true
-}
-
-func (t *reservation) recycle() {
-	if t.memory != nil {
-		bodies[bits.Len(uint(len(*t.memory)-1))].Put(t.memory)
-		t.memory = nil
-	}
 }
 
 // fit makes room for a prompt, which can be longer than its body, and reports whether there is any.
@@ -67,7 +68,7 @@ func (t *reservation) fit(prompt int) bool {
 
 // started lets go of the body of a call that has started. Nothing may use the body afterwards.
 func (t *reservation) started(call *Call, size int) {
-	t.recycle()
+	giveBack(&t.memory)
 	t.lower(call.Repeats, max(size, t.prompt))
 	t.server.started(t.place, call)
 }
@@ -97,35 +98,4 @@ const minUploadRate = 32 << 10
 func (s *server) uploadDeadline(began time.Time, received int) time.Time {
 	earned := time.Duration(received) * time.Second / minUploadRate
 	return began.Add(s.ClientTimeout + min(earned, time.Since(began)))
-}
-
-// readBody reads a request's body. The size is the declared length, or -1 if none was declared. Memory is allocated
-// and reserved only as bytes arrive, so a client cannot hold memory by declaring a large size and then stalling.
-func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) error, t *reservation) ([]byte, *openai.Error) {
-	limit := size
-	if size < 0 {
-		limit = s.MaxBody + 1 // one byte more shows that the body is too large
-	}
-	var body []byte
-	stalled := s.stalls.read()
-	for began := time.Now(); len(body) < limit; {
-		if len(body) == cap(body) && !t.enlarge(&body, limit) {
-			return nil, openai.ErrOverloaded
-		}
-		deadline := s.uploadDeadline(began, len(body))
-		_ = setDeadline(deadline)
-		n, err := from.Read(body[len(body):cap(body)])
-		body = body[:len(body)+n]
-		if err == io.EOF && len(body) >= size {
-			break
-		} else if errors.Is(err, os.ErrDeadlineExceeded) {
-			return nil, s.timedOut(deadline, stalled)
-		} else if err != nil {
-			return nil, errBody
-		}
-	}
-	if len(body) > s.MaxBody {
-		return nil, errTooLarge
-	}
-	return body, nil
 }

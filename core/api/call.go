@@ -26,7 +26,7 @@ type Backend interface {
 	Start(*Call) (cancel func(wire.FinishReason), err error)
 }
 
-// A Source is what writes a call's response. The server holds no lock while it calls it.
+// A Source is what writes a call's response. The server calls it under no lock that a [Call]'s methods take.
 type Source interface {
 	// Evict ends the response with an error, and cuts the call, which has lost its place.
 	Evict()
@@ -41,8 +41,10 @@ type Source interface {
 type Call struct {
 	// At a real model's pace nearly every release is one token, for a call that is no longer in the processor's cache.
 	// So the fields that such a release uses are kept together, in this first group.
-	mu           sync.Mutex // guards the unexported fields, apart from wake and stream
-	wake         func()     // tells the connection that there is output; must not block
+	mu           sync.Mutex // guards the unexported fields, apart from to and stream
+	to           *stream
+	woken        bool // the stream has been told of output
+	begun        bool // it has been told before
 	ended        atomic.Bool
 	waiting      atomic.Int64 // bytes in output.body
 	unread       atomic.Int64
@@ -50,8 +52,9 @@ type Call struct {
 	Unsigned     bool // the answer is streamed, and no [wire.Connection] shows its client where it comes from
 	WantsCounts  bool // the answer is streamed, and each piece's Usage should have the counts so far
 	stream       bool
-	otherName    bool   // its Host is not [Options.Name]
-	output       output // what the connection has not yet taken
+	otherName    bool    // its Host is not [Options.Name]
+	output       output  // what the connection has not yet taken
+	memory       *[]byte // of output.body, if that is borrowed
 
 	// For memory.go.
 	server  *server
@@ -81,7 +84,6 @@ type Call struct {
 	Leases  string // for [openai.LeaseHeader]
 	Repeats int    // how many bytes of the request it keeps for the response
 
-	socket *socket // never changes
 	place  *place
 	cutFor wire.FinishReason       // why the backend ended the call early, if it did
 	cancel func(wire.FinishReason) // nil until Start returns
@@ -119,6 +121,7 @@ func (c *Call) Write(p *Part) bool {
 	if p.Given && len(out.body) == 0 && len(p.Comment)+len(p.Closing) == 0 {
 		out.body = p.Body
 	} else {
+		c.makeRoom(len(out.body) + len(p.Body) + len(p.Comment) + len(p.Closing))
 		out.body = append(append(append(out.body, p.Body...), p.Comment...), p.Closing...)
 	}
 	out.largest, out.receipt, out.usage = max(out.largest, len(p.Body)), string(p.Receipt), string(p.Usage)
@@ -126,8 +129,21 @@ func (c *Call) Write(p *Part) bool {
 	c.waiting.Store(int64(len(out.body)))
 	c.unread.Store(int64(len(out.body) - out.largest))
 	c.ended.Store(p.Last)
-	c.server.Writers.written(c)
+	if !c.woken {
+		c.to.wake(!c.begun)
+		c.woken, c.begun = true, true
+	}
 	return true
+}
+
+// makeRoom borrows a buffer for a small output, so that a stream holds none between its tokens. The caller holds c.mu.
+func (c *Call) makeRoom(size int) {
+	if out := &c.output; size > cap(out.body) && size <= smallBody {
+		memory := borrow(size)
+		out.body = append((*memory)[:0], out.body...)
+		giveBack(&c.memory)
+		c.memory = memory
+	}
 }
 
 // Flush has what has been written sent.
@@ -150,7 +166,9 @@ func (c *Call) Streamed() bool { return c.stream }
 func (c *Call) Backlogged() bool { return c.Unread() > 4<<10 }
 
 // Behind reports whether the client reads more slowly than its answer comes. Unlike Backlogged, it also asks the kernel.
-func (c *Call) Behind() bool { return c.Backlogged() || c.socket != nil && c.socket.isBehind(16<<10) }
+func (c *Call) Behind() bool {
+	return c.Backlogged() || c.to != nil && c.to.conn.socket.isBehind(16<<10)
+}
 
 // Cut cancels a call whose response its Source has just ended early.
 func (c *Call) Cut(why wire.FinishReason) {
@@ -158,22 +176,23 @@ func (c *Call) Cut(why wire.FinishReason) {
 	defer c.mu.Unlock()
 	c.cutFor = why
 	if c.cancel != nil {
-		go c.cancel(why)
+		go c.cancelAlone(why)
 	}
 }
 
-// take removes and returns the output that is waiting to be sent. Its body may reuse the memory of reused, which the
-// call does not keep. So one buffer, which stays in the cache, can serve many calls.
-func (c *Call) take(reused []byte) output {
+// take removes and returns the output that is waiting to be sent. Its body may be in the scratch.
+func (c *Call) take(w *scratch) output {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	out := c.output
-	out.leases, c.output = c.Leases, output{}
+	out.leases, c.output, c.woken = c.Leases, output{}, false
 	c.waiting.Store(0)
 	c.unread.Store(0)
-	if cap(out.body) <= 4<<10 { // an open stream should not hold a large buffer
-		out.body, c.output.body = append(reused[:0], out.body...), out.body[:0]
+	if c.memory != nil && len(out.body) <= smallBody {
+		w.body = append(w.body[:0], out.body...)
+		out.body = w.body
 	}
+	giveBack(&c.memory)
 	return out
 }
 
@@ -183,22 +202,27 @@ func (c *Call) started(cancel func(wire.FinishReason)) {
 	defer c.mu.Unlock()
 	c.cancel = cancel
 	if c.cutFor != wire.Open {
-		go cancel(c.cutFor)
+		go c.cancelAlone(c.cutFor)
 	}
 }
 
-// abandon ends a call whose client can receive nothing more, and cancels it in the backend. It does nothing
-// if the call has already ended, and must not be called before started.
-func (c *Call) abandon(why wire.FinishReason) {
+// cancelAlone cancels the call in the backend, outside any loop.
+func (c *Call) cancelAlone(why wire.FinishReason) {
+	c.server.abandoned(why.String())
+	c.cancel(why)
+	c.server.Flush()
+}
+
+// abandon ends a call whose client can receive nothing more, and cancels it in the backend. It reports whether it did, which
+// it does not if the call has already ended. It must not be called before started.
+func (c *Call) abandon(why wire.FinishReason) (live bool) {
 	c.mu.Lock()
-	live := !c.ended.Swap(true)
-	if live {
-		c.output = output{last: true}
-		c.wake()
-	}
+	live = !c.ended.Swap(true)
 	c.mu.Unlock()
 	if live {
 		c.Source.Drop()
+		c.server.abandoned(why.String())
 		c.cancel(why)
 	}
+	return live
 }

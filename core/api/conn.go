@@ -1,387 +1,358 @@
 package api
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
-	"io"
+	"iter"
 	"net"
-	"net/http/httputil"
-	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/nonblock"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A conn is a client's connection. It speaks HTTP/1.1, unless the client begins with the preface of HTTP/2.
 //
-// Its goroutine reads requests, and writes only the server's own responses. The shared [Writers] write answers. After
-// starting a call, the goroutine goes straight back to reading, which is also how it learns that the client has left.
-// It borrows a buffer only when there are bytes to read, so a stream holds none but the one inside crypto/tls.
+// Whoever acts on it holds its lock: a loop for a turn, or a timer or a goroutine through [conn.do]. Nobody waits for a client
+// meanwhile. Its methods, and those of its protocol and its streams, need that lock unless they say otherwise.
+// Locks are taken in this order: a connection's, the backend's, a call's, a crew's.
 type conn struct {
-	net.Conn    // the socket, or TLS on top of it
-	socket      *socket
-	server      *server
-	reply       atomic.Pointer[reply] // the response in progress, or nil
-	waiting     atomic.Bool           // for the next request's first byte
-	unread      []byte                // what has arrived, and is not yet parsed
-	deadlineSet time.Time             // when the idle deadline was set, or zero if another deadline has replaced it
+	rung, due atomic.Bool // it is in the writers' queue, or in the readers'
+	costly    atomic.Bool // its last turn of reading was long
+	server    *server
+	http2     *http2Conn // set before its first stream begins, or never
+
+	mu       sync.Mutex
+	w        *scratch // of whoever holds mu
+	protocol protocol // nil until the loops have it
+	to       net.Conn // the socket, or TLS on top of it
+	closed   bool
+	held     bool // it is neither read nor written: see hold
+	dirty    bool // the holder of mu has given it something to send
+	http1    http1Conn
+	socket   socket
+
+	unread     []byte        // what has arrived, and is not yet parsed; during a turn, that is in the scratch
+	unfinished bool          // the protocol can do more with unread
+	buffered   bool          // TLS may hold more
+	ended      error         // what follows unread, if that is all
+	waited     time.Duration // for its turns, since it last had nothing more to read
+
+	active   time.Time // when it last had a request or a response
+	deadline time.Time // when it is closed, unless that is zero
+	alarm    time.Time // when the timer fires
+	timer    *time.Timer
+	done     func() // tells the server that it is closed
 }
 
-type buffer [smallBody]byte
+// A protocol is a version of HTTP, on one connection.
+type protocol interface {
+	// listens reports whether the connection is to be read.
+	listens() bool
+	// receive handles what it can of conn.unread. It reports whether it stopped only because its turn was over.
+	receive() (unfinished bool)
+	// hangUp is called when nothing more will arrive.
+	hangUp()
+	// send calls [conn.transmit] with what is waiting to be sent, if anything is.
+	send()
+	// sent is called when the kernel has taken all that was transmitted.
+	sent()
+	// answer gives a stream a response of the server's own.
+	answer(*stream, output)
+	// forget is called when a stream has closed.
+	forget(*stream)
+	streams() iter.Seq[*stream]
+	// dismiss sends the client away now, if it should go and that loses no answer.
+	dismiss()
+	// end closes the connection soon, and cancels its calls now.
+	end()
+}
 
-var buffers = sync.Pool{New: func() any { return new(buffer) }}
-
-// newConn prepares a connection. If its TLS handshake fails, it closes the connection and returns nil.
-func (s *server) newConn(ctx context.Context, socket *socket) *conn {
-	c := &conn{Conn: socket, socket: socket, server: s}
+// open makes a connection's handshake, and hands it to the loops. The caller has begun a step, and does not hold the lock.
+func (c *conn) open() {
+	s, socket := c.server, &c.socket
+	defer socket.endStep()
 	if socket.proxied && socket.adoptClient() != nil {
 		s.unproxied.Add(1)
-		socket.Close()
-		return nil
+		c.do(c.close)
+		return
+	} else if s.TLS == nil {
+		c.do(func() { c.begin(socket) })
+		return
 	}
-	if s.TLS != nil {
-		secure := tls.Server(socket, s.TLS)
-		_ = socket.SetDeadline(time.Now().Add(s.ClientTimeout))
-		socket.handshaking = true
-		err := secure.HandshakeContext(ctx)
-		socket.handshaking = false
-		if err != nil {
-			if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {
-				defer context.AfterFunc(ctx, func() { socket.Close() })()
-				c.answerCleartext()
-			} else {
-				s.awaitTick()
+	secure := tls.Server(socket, s.TLS)
+	_ = socket.SetReadDeadline(time.Now().Add(s.ClientTimeout))
+	socket.handshaking = true
+	err := secure.Handshake()
+	if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {
+		c.do(func() {
+			if c.begin(socket) {
+				c.http1.answerCleartext()
 			}
-			socket.Close()
-			return nil
-		}
-		state := secure.ConnectionState()
-		c.Conn, socket.alpn = secure, state.NegotiatedProtocol != ""
-		if statement := ConnectionOf(state.Version, state.ExportKeyingMaterial); statement != nil && s.Sign != nil {
-			s.Sign(statement)
-			socket.signed, socket.signature = true, base64.RawURLEncoding.EncodeToString(wire.Marshal(statement))
-		}
-	}
-	socket.SetMode(nonblock.Direct)
-	return c
-}
-
-// answerCleartext answers a client that speaks no TLS to a server that does. That is an error, unless it asks for /health:
-// a balancer that passes TLS through may be unable to speak it, as Traefik's check is.
-func (c *conn) answerCleartext() {
-	json, e := []byte(nil), errCleartext
-	if c.socket.asksHealth {
-		json, e = c.server.health(false)
-	}
-	c.answer(&head{form: form{closing: true}}, json, e)
-}
-
-// run serves the connection until it is closed, or ctx ends.
-func (c *conn) run(ctx context.Context) {
-	unwatch := context.AfterFunc(ctx, func() { c.socket.Close() })
-	defer unwatch()
-	c.socket.dismiss.Store(new(c.closeIfIdle))
-	for open := true; open; {
-		c.extendIdleDeadline()
-		c.waiting.Store(true)
-		buf := c.receive()
-		c.waiting.Store(false)
-		for open = buf != nil; open && c.skipEmptyLines(); {
-			open = c.awaitReply(ctx) && c.readHead(buf)
-			if open && bytes.HasPrefix(c.unread, []byte("PRI ")) { // HTTP/2, with or without TLS; "Upgrade: h2c" is ignored
-				unread := bytes.NewReader(bytes.Clone(c.unread))
-				c.unread = nil
-				buffers.Put(buf)
-				unwatch() // it says goodbye first
-				c.serveHTTP2(ctx, unread)
-				return
-			}
-			open = open && c.serve()
-			if len(c.unread) > 0 {
-				c.server.turns.wait(generalStep) // one read can bring hundreds of requests
-			}
-		}
-		if buf != nil {
-			c.unread = nil
-			buffers.Put(buf)
-		}
-	}
-	c.disconnect()
-}
-
-// closeIfIdle closes the connection unless a request or a response is on its way. Any goroutine may call it.
-func (c *conn) closeIfIdle() {
-	if c.waiting.Load() && c.reply.Load() == nil && !c.socket.isBehind(0) {
-		c.socket.Close()
-	}
-}
-
-// skipEmptyLines drops the line ends that some clients send after a body, and reports whether anything is left.
-func (c *conn) skipEmptyLines() bool {
-	c.unread = bytes.TrimLeft(c.unread, "\r\n")
-	return len(c.unread) > 0
-}
-
-// awaitReply waits until no response is in progress, and returns false if ctx ends first. One still is if the client
-// pipelines its requests, or if the writer has sent the last bytes but has not yet recorded that.
-func (c *conn) awaitReply(ctx context.Context) bool {
-	if r := c.reply.Load(); r != nil {
-		select {
-		case <-r.done:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
-}
-
-// disconnect closes the connection, and cancels the call in progress if there is one.
-func (c *conn) disconnect() {
-	if r := c.reply.Load(); r != nil {
-		r.call.abandon(c.socket.whyGone())
-	}
-	c.Close() // only now, because closing TLS makes a backlog time out
-}
-
-// extendIdleDeadline moves the read deadline to idleTimeout from now, unless it did so recently.
-func (c *conn) extendIdleDeadline() {
-	if time.Since(c.deadlineSet) > idleTimeout/8 {
-		c.deadlineSet = time.Now()
-		_ = c.SetReadDeadline(c.deadlineSet.Add(idleTimeout))
-	}
-}
-
-// receive waits for bytes, and puts them in c.unread, in a buffer from the pool. That buffer is nil if the client has
-// left, or has been idle for too long.
-func (c *conn) receive() (buf *buffer) {
-	var err error
-	read := func(uintptr) (done bool) {
-		buf = buffers.Get().(*buffer)
-		c.unread, err = c.readArrived(buf[:])
-		if len(c.unread) == 0 {
-			buffers.Put(buf)
-			buf, c.unread = nil, nil
-		}
-		return buf != nil || err != errWouldBlock
-	}
-	// A client that is waiting for an answer is not idle. So the deadline ends the connection only if no
-	// answer was in progress when the wait began, and the kernel has sent all of the last.
-	for {
-		awaitingAnswer := c.reply.Load() != nil
-		if raw := c.socket.Raw; raw != nil {
-			err = raw.Read(read)
-		} else {
-			read(0) // which waits, and holds the buffer meanwhile
-		}
-		if buf != nil || !errors.Is(err, os.ErrDeadlineExceeded) || !awaitingAnswer && !c.socket.isBehind(0) {
-			return buf
-		}
-		c.extendIdleDeadline()
-	}
-}
-
-// readArrived reads what has arrived, and does not wait for the client to send more. If it returns no bytes and
-// errWouldBlock, then neither TLS nor the kernel has any, and it is safe to wait for the socket.
-func (c *conn) readArrived(b []byte) (_ []byte, err error) {
-	n := 0
-	c.socket.reading = readReady
-	for err == nil && n < len(b) { // TLS returns one record at a time
-		var more int
-		more, err = c.Conn.Read(b[n:])
-		n += more
-		c.socket.reading = readNothing
-	}
-	c.socket.reading = readBlocking
-	return b[:n], err
-}
-
-// Read returns what is unread, and after that waits for the client.
-func (c *conn) Read(b []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(b)
-	}
-	n := copy(b, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
-}
-
-// replaceDeadline sets a read deadline in place of the idle one.
-func (c *conn) replaceDeadline(t time.Time) error {
-	c.deadlineSet = time.Time{}
-	return c.SetReadDeadline(t)
-}
-
-const endOfHead = "\r\n\r\n"
-
-// readHead reads into buf until c.unread has a whole head, or more than one may have. It returns false if the client stalls.
-func (c *conn) readHead(buf *buffer) bool {
-	for searched := 0; len(c.unread) < maxHeader && !bytes.Contains(c.unread[max(searched-len(endOfHead), 0):], []byte(endOfHead)); {
-		if searched == 0 {
-			c.unread = append(buf[:0], c.unread...)
-			_ = c.replaceDeadline(time.Now().Add(c.server.ClientTimeout))
-		}
-		searched = len(c.unread)
-		n, _ := c.Conn.Read(buf[searched:])
-		if n == 0 {
-			return false
-		}
-		c.unread = buf[:searched+n]
-	}
-	return true
-}
-
-// serve reads one request, and starts its call or answers it. It does not wait for the backend. It reports whether the
-// connection can carry another request.
-func (c *conn) serve() bool {
-	s, end := c.server, bytes.Index(c.unread, []byte(endOfHead))+len(endOfHead)
-	if end < len(endOfHead) || end > maxHeader {
-		return c.answer(new(head), nil, errHeaders)
-	}
-	h, ok := parseHead(string(c.unread[:end]))
-	c.unread = c.unread[end:]
-	if h.coded {
-		return c.answer(&h, nil, errCoding)
-	} else if !ok {
-		return c.answer(&h, nil, errMalformed)
-	}
-	s.noteRecovery()
-	h.closing = h.closing || s.sendsAway(c.socket) || c.socket.outstayed()
-	var uploaded atomic.Bool // or stopped
-	reserved, wanted, json, e := s.admit(&h, c.socket, func() {
-		if !uploaded.Swap(true) {
-			c.socket.Close()
-		}
-	})
-	if !wanted {
-		return c.answer(&h, json, e)
-	}
-	body, e := c.readBody(&h, &reserved)
-	if uploaded.Swap(true) {
-		e = errBody
-	}
-	r := newReply(c, h.form, reserved)
-	if e == nil {
-		r.call, e = c.startInTurn(&h, body, r.reservation.fit, r.wake)
-	}
-	if e != nil {
-		r.reservation.release()
-		return c.answer(&h, nil, e)
-	}
-	r.form.id = h.id
-	r.reservation.started(r.call, len(body))
-	c.reply.Store(r)
-	r.disown(1)    // only now may a writer use the reply, because r.call is set
-	if h.closing { // The reply closes the connection. Until then, watch whether the client leaves.
-		_ = c.replaceDeadline(time.Time{})
-		_, _ = io.CopyN(io.Discard, c, maxDrain)
-	}
-	return !h.closing
-}
-
-// readBody returns a request's body. It leaves in h.length how much of that is still to come, or -1 if that is unknown.
-func (c *conn) readBody(h *head, reserved *reservation) (body []byte, e *openai.Error) {
-	s := c.server
-	if h.awaitsContinue {
+		})
+		return
+	} else if err != nil {
+		socket.endStep()
 		s.awaitTick()
-		_, _ = io.WriteString(c.Conn, "HTTP/1.1 100 Continue\r\n\r\n") // if it fails, so does the next read
-		h.awaitsContinue = false
+		c.do(c.close)
+		return
 	}
-	switch {
-	case h.length < 0:
-		in := bufio.NewReader(c)
-		body, e = s.readBody(httputil.NewChunkedReader(in), -1, c.replaceDeadline, reserved)
-		if e != nil || !skipTrailers(in) {
-			return nil, cmp.Or(e, errBody)
-		}
-		next, _ := in.Peek(in.Buffered())
-		c.unread, h.length = slices.Concat(next, c.unread), 0
-	case h.length > len(c.unread):
-		rest := &io.LimitedReader{R: c, N: int64(h.length)}
-		body, e = s.readBody(rest, h.length, c.replaceDeadline, reserved)
-		h.length = int(rest.N)
-	default:
-		body, c.unread, h.length = c.unread[:h.length], c.unread[h.length:], 0
+	state := secure.ConnectionState()
+	socket.alpn = state.NegotiatedProtocol != ""
+	if statement := ConnectionOf(state.Version, state.ExportKeyingMaterial); statement != nil && s.Sign != nil {
+		s.Sign(statement)
+		socket.signed, socket.signature = true, base64.RawURLEncoding.EncodeToString(wire.Marshal(statement))
 	}
-	return body, e
+	c.do(func() { c.begin(secure) })
 }
 
-// startInTurn waits until a request may be parsed, and then starts its call. A large one gives up if its client leaves.
-func (c *conn) startInTurn(h *head, body []byte, fit func(int) bool, wake func()) (*Call, *openai.Error) {
-	s := c.server
-	if len(body) > largestStep {
-		gone, unwatch := c.watch()
-		large := s.turnsOf(body)
-		began := large.begin(gone)
-		unwatch()
-		if !began {
-			return nil, errBody
-		}
-		defer large.end()
-	}
-	if len(body) > smallStep {
-		s.turns.wait(costlyStep)
-	}
-	return s.start(c.socket, h, body, fit, wake)
+// closeAt ties a new connection to the server's lifetime. done is called once it is closed. It takes the lock itself.
+func (c *conn) closeAt(serving context.Context, done func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	unwatch := context.AfterFunc(serving, func() {
+		c.do(func() {
+			if c.protocol == nil {
+				c.close()
+			} else {
+				c.protocol.end()
+			}
+		})
+	})
+	c.done = func() { unwatch(); done() }
 }
 
-// watch returns a channel that is closed if the client leaves before it sends anything more. The caller must not read until
-// it has called unwatch.
-func (c *conn) watch() (_ <-chan struct{}, unwatch func()) {
-	gone, next := make(chan struct{}), make(chan []byte)
-	_ = c.replaceDeadline(time.Time{})
-	go func() {
-		b := make([]byte, 1)
-		n, err := c.Conn.Read(b)
-		if err != nil {
-			close(gone)
-		}
-		next <- b[:n]
-	}()
-	return gone, func() {
-		_ = c.SetReadDeadline(time.Now())
-		c.unread = slices.Concat(c.unread, <-next)
-	}
-}
-
-// maxDrain is how much a client may send that the server only discards. Many clients read nothing until they have sent
-// the whole body, and would see a broken connection instead of an error if the server did not read it.
-const maxDrain = 8 * openai.MaxBody
-
-// answer sends a response of the server's own: the error if there is one, or else the JSON, or else no content. It then discards
-// what is still to come of the request's body, and reports whether the connection can carry another request.
-func (c *conn) answer(h *head, json []byte, e *openai.Error) bool {
-	endUnknown := h.length < 0 || h.length > maxDrain || h.length > 0 && h.awaitsContinue
-	h.closing = h.closing || endUnknown || closesConnection(e)
-	c.socket.noteRefusal(e)
-	c.server.awaitTick()
-	_ = c.replaceDeadline(time.Now().Add(c.server.ClientTimeout))
-	_, err := c.Write(c.server.appendPart(make([]byte, 0, 512), &h.form, output{body: json, refusal: e, last: true}, false, true))
-	if err != nil || c.socket.Flush() != nil {
+// begin hands the connection to the loops, and reports whether it is still open.
+func (c *conn) begin(to net.Conn) bool {
+	_ = c.socket.SetReadDeadline(time.Time{})
+	if c.closed || c.server.watch(c) != nil {
+		c.close()
 		return false
 	}
-	if h.closing {
-		c.closeWrite()
-		h.length = maxDrain
-	}
-	_, err = io.CopyN(io.Discard, c, int64(h.length))
-	return err == nil && !h.closing
+	c.socket.polled, c.to, c.buffered, c.active = true, to, true, c.w.now
+	c.http1.conn, c.protocol = c, &c.http1
+	c.expireBy(c.active.Add(idleTimeout))
+	c.resume()
+	return true
 }
 
-// closeWrite tells the client that nothing more will be sent.
-func (c *conn) closeWrite() {
-	for _, layer := range []net.Conn{c.Conn, c.socket.Conn.Conn} {
-		if layer, ok := layer.(interface{ CloseWrite() error }); ok {
-			_ = layer.CloseWrite()
+func (c *conn) lock(w *scratch) {
+	c.mu.Lock()
+	c.w = w
+}
+
+func (c *conn) unlock() {
+	for c.dirty {
+		c.write()
+	}
+	c.w = nil
+	c.mu.Unlock()
+}
+
+// do calls f under the connection's lock, which the caller does not hold.
+func (c *conn) do(f func()) {
+	w := scratches.Get().(*scratch)
+	c.lock(w)
+	w.now = time.Now()
+	f()
+	c.unlock()
+	w.finish()
+	scratches.Put(w)
+}
+
+// hold has the connection neither read nor written while wait runs, on a goroutine. It then calls then, unless it is closed.
+func (c *conn) hold(wait, then func()) {
+	c.held = true
+	go func() {
+		wait()
+		c.do(func() {
+			c.held, c.dirty = false, true
+			if !c.closed {
+				then()
+				c.resume()
+			}
+		})
+	}()
+}
+
+func (c *conn) listens() bool { return !c.closed && !c.held && c.protocol.listens() }
+
+// hasInput reports whether a turn of reading may find something, of which the poller will not tell again.
+func (c *conn) hasInput() bool {
+	return c.unfinished || c.buffered || c.ended != nil || c.socket.Pending()
+}
+
+// resume is called when the connection may have begun to listen again.
+func (c *conn) resume() {
+	if c.listens() && c.hasInput() {
+		c.queueRead(c.w.now)
+		c.server.readers.start()
+	}
+}
+
+// readTurn reads what has arrived since some time, or a part of it, and acts on that.
+func (c *conn) readTurn(since time.Time) {
+	c.due.Store(false)
+	if !c.listens() {
+		c.waited = 0
+		return
+	}
+	c.waited += c.w.now.Sub(since)
+	// Bytes that are sent and abandoned cost a flood nothing, and would keep the clients who are still there waiting.
+	if c.waited > tolerableLag && c.socket.wasReset() {
+		c.close()
+		return
+	}
+	kept := c.unread
+	if c.w.in == nil {
+		c.w.in = make([]byte, 0, readSize)
+	}
+	c.unread = append(c.w.in, kept...)
+	if !c.unfinished && c.ended == nil {
+		c.fill()
+	}
+	c.unfinished = c.protocol.receive()
+	if len(c.unread) > 0 {
+		c.unread = append(kept[:0], c.unread...)
+	} else {
+		c.unread = nil
+	}
+	switch {
+	case !c.listens() || !c.hasInput():
+		c.waited = 0
+	case c.ended != nil && !c.unfinished:
+		c.protocol.hangUp()
+	default:
+		c.queueRead(time.Now())
+		c.server.readers.start()
+	}
+}
+
+// readSize is the most that a turn reads, and has room for the longest head in either protocol.
+const readSize = 64 << 10
+
+// fill adds what has arrived to c.unread.
+func (c *conn) fill() {
+	var err error
+	b := c.unread
+	for c.socket.allowance = readSize; err == nil && len(b) < readSize; { // TLS returns one record at a time
+		var n int
+		n, err = c.to.Read(b[len(b):readSize])
+		b = b[:len(b)+n]
+	}
+	c.unread, c.buffered = b, err == nil
+	if err != nonblock.ErrWouldBlock {
+		c.ended = err
+	}
+	if !c.socket.CaughtUp() { // A client can make TLS write, by sending it a key update.
+		c.awaitClient(nil)
+	}
+}
+
+// turnIsOver reports whether a turn of reading has had its time.
+func (c *conn) turnIsOver() bool { return time.Since(c.w.now) > longestTurn }
+
+func (c *conn) writeTurn() {
+	c.rung.Store(false)
+	c.dirty = true
+}
+
+func (c *conn) write() {
+	c.dirty = false
+	if !c.closed && !c.held {
+		c.protocol.send()
+	}
+}
+
+// transmit sends the scratch's wire, with one system call.
+func (c *conn) transmit() {
+	if err := c.socket.writeThrough(c.to, c.w); err != nil || !c.socket.CaughtUp() {
+		c.awaitClient(func() error { return err })
+	} else {
+		c.protocol.sent()
+	}
+}
+
+// awaitClient calls write aside, unless that is nil, and waits until the kernel has taken everything. It disconnects a
+// client that does not make room in time.
+func (c *conn) awaitClient(write func() error) {
+	var err error
+	c.hold(func() {
+		if write != nil {
+			err = write()
+		}
+		err = cmp.Or(err, c.socket.Flush())
+	}, func() {
+		if err != nil {
+			c.close()
+		} else {
+			c.protocol.sent()
+		}
+	})
+}
+
+// closeIn closes the connection after some time, unless its deadline is changed first.
+func (c *conn) closeIn(d time.Duration) {
+	c.deadline = c.w.now.Add(d)
+	c.expireBy(c.deadline)
+}
+
+// expireBy has expire run no later than at a time, unless that is zero. Deadlines mostly move later or are dropped, which thus
+// costs nothing.
+func (c *conn) expireBy(t time.Time) {
+	switch {
+	case t.IsZero() || c.closed || !c.alarm.IsZero() && !t.Before(c.alarm):
+		return
+	case c.timer == nil:
+		c.timer = time.AfterFunc(time.Until(t), func() { c.do(c.expire) })
+	default:
+		c.timer.Reset(time.Until(t))
+	}
+	c.alarm = t
+}
+
+func (c *conn) isDue(t time.Time) bool { return !t.IsZero() && !c.w.now.Before(t) }
+
+// expire acts on every deadline that has passed.
+func (c *conn) expire() {
+	c.alarm = time.Time{}
+	busy := c.held
+	for st := range c.protocol.streams() {
+		if c.isDue(st.deadline) {
+			st.expire()
+		}
+		c.expireBy(st.deadline)
+		busy = true
+	}
+	if c.isDue(c.deadline) {
+		c.close()
+	} else if c.isDue(c.active.Add(idleTimeout)) {
+		c.active = c.w.now
+		if !busy && !c.socket.isBehind(0) { // A client that is still reading its last answer is not idle.
+			c.protocol.end()
 		}
 	}
+	c.expireBy(c.deadline)
+	c.expireBy(c.active.Add(idleTimeout))
+}
+
+// close closes the connection, and cancels its calls.
+func (c *conn) close() {
+	if c.closed {
+		return
+	}
+	c.closed = true
+	if c.protocol != nil {
+		c.timer.Stop()
+		for st := range c.protocol.streams() {
+			st.close(c.socket.whyGone())
+		}
+	}
+	c.socket.Close()
+	c.done()
 }

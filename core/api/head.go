@@ -29,7 +29,6 @@ type head struct {
 	awaitsContinue bool         // the client may not send the body until it gets "100 Continue"
 	headers        link.Headers // for the operator
 	modest         bool         // see [Call.Modest]
-	place          *place
 }
 
 // A form is the part of a head on which the form of the response depends.
@@ -95,11 +94,10 @@ func (s *server) isDirect(h *head, from *socket) bool {
 	return !another && (from.alpn || own && h.host == from.LocalAddr().String())
 }
 
-// admit decides a request from its head. If the body is wanted, it returns a reservation for the call. Otherwise it
+// admit decides a request from its head. If the body is wanted, it gives the stream a reservation. Otherwise it
 // returns the server's own response: an error, or else some JSON, or else no content.
-func (s *server) admit(
-	h *head, from *socket, stopUpload func(),
-) (t reservation, wanted bool, json []byte, e *openai.Error) {
+func (s *server) admit(st *stream) (wanted bool, json []byte, e *openai.Error) {
+	h, from := &st.head, &st.conn.socket
 	h.signature, from.signature = from.signature, ""
 	h.anthropic = h.anthropic || strings.HasPrefix(h.path, openai.MessagesPath)
 	// The operator's engine gets a chat completion, and so looks for the key where OpenAI's clients put it.
@@ -117,12 +115,12 @@ func (s *server) admit(
 	case h.length > s.MaxBody:
 		e = errTooLarge
 	default:
-		t, wanted = s.reserve(h, from, stopUpload)
+		wanted = s.reserve(st)
 		if !wanted {
 			e = openai.ErrOverloaded
 		}
 	}
-	return t, wanted, json, e
+	return wanted, json, e
 }
 
 // describe returns the status of a response, and appends pairs of names and values to headers. first is the response's first

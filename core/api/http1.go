@@ -2,97 +2,331 @@ package api
 
 import (
 	"bufio"
-	"net/http"
-	"net/url"
-	"strconv"
-	"strings"
+	"bytes"
+	"io"
+	"iter"
+	"net/http/httputil"
+	"time"
 
-	"golang.org/x/net/http/httpguts"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file is the syntax of HTTP/1.1 (RFC 9112), for conn.go.
-
-// parseHead parses a request line and its headers, up to and including the empty line, and reports whether they are well formed.
+// An http1Conn is a connection that speaks HTTP/1.1, and so has one stream at a time.
 //
-// It refuses whatever two parsers could read differently, such as a folded line, a bare line feed or a second length. A
-// proxy might believe the other reading, and take what follows for another client's request.
-func parseHead(text string) (h head, ok bool) {
-	line, text, _ := strings.Cut(text, "\r\n")
-	method, line, _ := strings.Cut(line, " ")
-	target, version, _ := strings.Cut(line, " ")
-	h.method, h.length, h.old, h.closing = method, -1, version == "HTTP/1.0", version != "HTTP/1.1"
-	location, err := url.ParseRequestURI(target)
-	if err != nil || !httpguts.ValidHeaderFieldName(method) || h.closing && !h.old { // a method is a token, as a header's name is
-		return h, false
-	}
-	h.path = location.Path
-	hosts, chunked := 0, false
-	for line := range strings.Lines(strings.TrimSuffix(text, "\r\n")) {
-		name, value, ok := parseField(line)
-		switch is := matcher(name); {
-		case is("Host"):
-			hosts, h.host, ok = hosts+1, value, ok && httpguts.ValidHostHeader(value)
-		case is("Transfer-Encoding"):
-			h.coded = ok && strings.Contains(value, ",") && strings.HasSuffix(strings.ToLower(value), "chunked")
-			ok, chunked = ok && !chunked && !h.old && matcher(value)("chunked"), true
-		case is("Connection"):
-			h.closing = h.closing || httpguts.HeaderValuesContainsToken([]string{value}, "close")
+// It is still read while it answers, which is how it learns that the client has left. If another request comes instead,
+// it is read no further until that one's turn.
+type http1Conn struct {
+	*conn
+	stream  *stream
+	last    bool // the stream's response has been transmitted
+	closing bool // it takes no further request, and discards what comes
+	shut    bool // the client has been told that nothing more will be sent
+
+	coming int // bytes of the request's body that have yet to be parsed or discarded; -1 while it comes in chunks
+
+	// While the body comes in chunks, nextChunk decodes what is unread. It returns nil when it needs more.
+	nextChunk  func() ([]byte, bool)
+	stopChunks func()
+}
+
+const endOfHead = "\r\n\r\n"
+
+// maxDrain is how much a client may send that the server only discards. Many clients read nothing until they have sent
+// the whole body, and would see a broken connection instead of an error if the server did not read it.
+const maxDrain = 8 * openai.MaxBody
+
+func (c *http1Conn) listens() bool {
+	return c.stream == nil || c.stream.uploading || c.closing || len(c.unread) == 0
+}
+
+func (c *http1Conn) receive() (unfinished bool) {
+	for requests := 0; !c.closed && !c.held; {
+		switch {
+		case c.stream != nil && c.stream.uploading:
+			c.receiveBody()
+			if c.stream != nil && c.stream.uploading {
+				return false
+			}
+		case c.coming > 0:
+			if !c.discard() {
+				return false
+			}
+		case c.closing:
+			c.closePolitely()
+		case !c.skipEmptyLines():
+			return false
+		case c.stream != nil || requests > 0 && c.turnIsOver(): // One read can bring hundreds of requests.
+			return true
+		case !c.receiveHead():
+			return c.http2 != nil
 		default:
-			ok = ok && h.add(name, value)
-		}
-		if !ok {
-			return h, false
+			requests++
 		}
 	}
-	if !chunked {
-		h.length = max(h.length, 0)
-	}
-	return h, (hosts == 1 || hosts == 0 && h.old) && chunked == (h.length < 0)
+	return true
 }
 
-// parseField parses the line of one header or trailer, and reports whether it is well formed.
-func parseField(line string) (name, value string, ok bool) {
-	line, ended := strings.CutSuffix(line, "\r\n")
-	name, value, found := strings.Cut(line, ":")
-	return name, strings.Trim(value, " \t"), ended && found && httpguts.ValidHeaderFieldName(name) && httpguts.ValidHeaderFieldValue(value)
+// skipEmptyLines drops the line ends that some clients send after a body, and reports whether anything is left.
+func (c *http1Conn) skipEmptyLines() bool {
+	for len(c.unread) > 0 && (c.unread[0] == '\r' || c.unread[0] == '\n') {
+		c.unread = c.unread[1:]
+	}
+	return len(c.unread) > 0
 }
 
-// skipTrailers reads what follows a body's last chunk, and reports whether that is short and well formed.
-func skipTrailers(in *bufio.Reader) bool {
-	for range 16 {
-		line, _ := in.ReadSlice('\n')
-		if _, _, ok := parseField(string(line)); !ok {
-			return string(line) == "\r\n"
-		}
-	}
-	return false
+// take removes up to n bytes from what is unread.
+func (c *conn) take(n int) (taken []byte) {
+	n = min(n, len(c.unread))
+	taken, c.unread = c.unread[:n], c.unread[n:]
+	return taken
 }
 
-// appendPart appends the next part of a response, with the headers if it is the first. A stream goes in chunks.
-func (s *server) appendPart(b []byte, f *form, out output, stream, first bool) []byte {
-	chunked := stream && out.refusal == nil && !f.old
-	if first {
-		status, headers := s.describe(make([]string, 0, 20), *f, &out, stream)
-		if chunked {
-			headers = append(headers, "Transfer-Encoding", "chunked")
-		}
-		if f.closing {
-			headers = append(headers, "Connection", "close")
-		}
-		b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
-		b = append(append(b, ' '), http.StatusText(status)...)
-		for ; len(headers) > 0; headers = headers[2:] {
-			b = append(append(append(append(b, "\r\n"...), headers[0]...), ": "...), headers[1]...)
-		}
-		b = append(b, "\r\n\r\n"...)
+// discard drops what has come of an unwanted body, and reports whether that was all.
+func (c *http1Conn) discard() bool {
+	c.coming -= len(c.take(c.coming))
+	if c.coming == 0 {
+		c.deadline = time.Time{}
 	}
-	if !chunked {
-		return append(b, out.body...)
+	return c.coming == 0
+}
+
+// receiveHead begins the next stream. It returns false if its head has not all come, or was the preface of HTTP/2.
+func (c *http1Conn) receiveHead() bool {
+	s := c.server
+	end := bytes.Index(c.unread[:min(len(c.unread), maxHeader)], []byte(endOfHead)) + len(endOfHead)
+	whole := end >= len(endOfHead) || len(c.unread) >= maxHeader
+	second := whole && bytes.HasPrefix(c.unread, []byte("PRI ")) // with or without TLS; "Upgrade: h2c" is ignored
+	if !whole || second && !hasGreeting(c.unread) {
+		if c.deadline.IsZero() {
+			c.closeIn(s.ClientTimeout)
+		}
+		return false
 	}
-	b = append(strconv.AppendInt(b, int64(len(out.body)), 16), "\r\n"...)
-	b = append(append(b, out.body...), "\r\n"...)
-	if out.last {
-		b = append(b, "0\r\n\r\n"...)
+	c.deadline = time.Time{}
+	if second {
+		c.beginHTTP2()
+		return false
 	}
-	return b
+	st := &stream{conn: c.conn}
+	c.stream = st
+	if end < len(endOfHead) {
+		st.answer(nil, errHeaders)
+		return true
+	}
+	var ok bool
+	st.head, ok = parseHead(string(c.take(end)))
+	c.coming = st.length
+	switch {
+	case st.coded:
+		st.answer(nil, errCoding)
+	case !ok:
+		st.answer(nil, errMalformed)
+	default:
+		st.closing = st.closing || s.sendsAway(&c.socket) || c.socket.outstayed()
+		if st.admit() && st.awaitsContinue {
+			st.awaitsContinue = false
+			c.transmitAtTick(func(b []byte) []byte { return append(b, "HTTP/1.1 100 Continue\r\n\r\n"...) })
+		}
+	}
+	return true
+}
+
+// receiveBody takes what has come of the stream's body, and starts its call if that is all.
+func (c *http1Conn) receiveBody() {
+	st := c.stream
+	switch {
+	case c.coming < 0:
+		if !c.receiveChunks() {
+			return
+		}
+	case c.coming == st.length && c.coming <= min(len(c.unread), smallBody): // the usual request, which needs no copy
+		st.body, c.coming, st.uploading, st.deadline = c.take(c.coming), 0, false, time.Time{}
+	default:
+		data := c.take(c.coming)
+		c.coming -= len(data)
+		if !st.upload(data, c.coming == 0) || c.coming > 0 {
+			return
+		}
+	}
+	if st.closing { // The response closes the connection. Until then, watch whether the client leaves.
+		c.closing, c.coming = true, maxDrain
+	}
+	st.start()
+}
+
+// receiveChunks is receiveBody for a body that comes in chunks. It reports whether that has ended well.
+func (c *http1Conn) receiveChunks() bool {
+	st := c.stream
+	if c.nextChunk == nil {
+		c.nextChunk, c.stopChunks = iter.Pull(c.chunks)
+	}
+	for {
+		data, more := c.nextChunk()
+		if !more && c.coming < 0 {
+			st.answer(nil, errBody)
+			return false
+		} else if !st.upload(data, !more) || data == nil {
+			return !more
+		}
+	}
+}
+
+// chunks yields the data of a body's chunks, and nil whenever it has used up what is unread. If the body ends well, it sets
+// c.coming to 0. It is a coroutine, because the standard library's decoder expects a reader that waits.
+func (c *http1Conn) chunks(yield func([]byte) bool) {
+	var before []byte // what was unread before the latest read
+	wanted := true
+	in := bufio.NewReader(readerFunc(func(b []byte) (int, error) {
+		for len(c.unread) == 0 && wanted {
+			wanted = yield(nil)
+		}
+		if !wanted {
+			return 0, io.ErrUnexpectedEOF
+		}
+		before = c.unread
+		return copy(b, c.take(len(b))), nil
+	}))
+	body, data := httputil.NewChunkedReader(in), make([]byte, in.Size())
+	var err error
+	for n := 0; err == nil && wanted; {
+		n, err = body.Read(data)
+		wanted = wanted && (n == 0 || yield(data[:n]))
+	}
+	if err == io.EOF && wanted && skipTrailers(in) {
+		c.unread, c.coming = before[len(before)-len(c.unread)-in.Buffered():], 0
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
+
+func (c *http1Conn) hangUp() {
+	if c.stream != nil && c.stream.uploading {
+		c.stream.answer(nil, errBody)
+	} else {
+		c.closePolitely()
+	}
+}
+
+// closePolitely also ends TLS in its own way.
+func (c *http1Conn) closePolitely() {
+	c.to.Close()
+	c.close()
+}
+
+// answerCleartext answers a client that speaks no TLS to a server that does. That is an error, unless it asks for /health:
+// a balancer that passes TLS through may be unable to speak it, as Traefik's check is.
+func (c *http1Conn) answerCleartext() {
+	json, e := []byte(nil), errCleartext
+	if c.socket.asksHealth {
+		json, e = c.server.health(false)
+	}
+	c.stream = &stream{conn: c.conn, head: head{form: form{closing: true}}}
+	c.stream.answer(json, e)
+}
+
+// answer then discards what is still to come of the request's body.
+func (c *http1Conn) answer(st *stream, out output) {
+	endUnknown := !c.closing && (c.coming < 0 || c.coming > maxDrain || c.coming > 0 && st.awaitsContinue)
+	st.closing = st.closing || endUnknown || closesConnection(out.refusal)
+	c.socket.noteRefusal(out.refusal)
+	st.close(wire.ClientGone)
+	if st.closing {
+		c.closing, c.coming = true, maxDrain
+	}
+	c.transmitAtTick(func(b []byte) []byte {
+		if c.coming > 0 {
+			c.closeIn(c.server.ClientTimeout)
+		}
+		return c.server.appendPart(b, &st.form, out, false, true)
+	})
+}
+
+// transmitAtTick sends bytes that the backend has not timed, which build appends. See [Options.UntilTick].
+func (c *http1Conn) transmitAtTick(build func([]byte) []byte) {
+	transmit := func() {
+		c.w.wire = build(c.w.wire[:0])
+		c.transmit()
+	}
+	if c.server.UntilTick != nil {
+		c.hold(c.server.awaitTick, transmit)
+	} else {
+		transmit()
+	}
+}
+
+// send sends the call's waiting output in one write.
+func (c *http1Conn) send() {
+	st, w := c.stream, c.w
+	if st == nil || st.call == nil {
+		return
+	}
+	out := st.call.take(w)
+	if len(out.body) == 0 && out.refusal == nil && !out.last {
+		return
+	}
+	c.socket.noteRefusal(out.refusal)
+	if !st.begun || out.last {
+		st.closing = st.closing || c.socket.stranded()
+	}
+	first := !st.begun
+	st.begun, c.last = true, out.last
+	if len(out.body) > largestStep {
+		c.sendAside(st, out, first)
+		return
+	}
+	w.wire = c.server.appendPart(w.wire[:0], &st.form, out, st.call.stream, first)
+	c.transmit()
+}
+
+func (c *http1Conn) sendAside(st *stream, out output, first bool) {
+	c.awaitClient(func() error {
+		_, err := c.to.Write(c.server.appendPart(nil, &st.form, out, st.call.stream, first))
+		return err
+	})
+}
+
+func (c *http1Conn) sent() {
+	switch st := c.stream; {
+	case c.last:
+		c.last = false
+		st.close(wire.ClientGone)
+		if st.closing {
+			c.closePolitely()
+		}
+	case st == nil && c.closing && !c.shut:
+		c.shut = true
+		c.socket.closeWrite(c.to)
+	case st != nil && !st.uploading:
+		return
+	}
+	c.resume()
+}
+
+func (c *http1Conn) forget(*stream) {
+	if c.stopChunks != nil {
+		c.stopChunks()
+	}
+	c.stream, c.nextChunk, c.stopChunks = nil, nil, nil
+}
+
+func (c *http1Conn) streams() iter.Seq[*stream] {
+	return func(yield func(*stream) bool) { _ = c.stream != nil && yield(c.stream) }
+}
+
+// dismiss closes the connection unless a request or a response is on its way.
+func (c *http1Conn) dismiss() {
+	if c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.isBehind(0) {
+		c.close()
+	}
+}
+
+// end does not end TLS in the middle of a response, which a client of HTTP/1.0 would then take for whole.
+func (c *http1Conn) end() {
+	if c.stream == nil && !c.held {
+		c.to.Close()
+	}
+	c.close()
 }

@@ -1,17 +1,15 @@
 package api
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
-	"io"
+	"iter"
+	"maps"
 	"math"
-	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -42,107 +40,101 @@ const (
 	headerTable   = 4 << 10
 )
 
-// An http2Conn is a connection that speaks HTTP/2. Its goroutine reads requests, and starts their calls. The server's
-// shared [Writers] write, and wakes decides which of them owns the connection, exactly as it does for a [reply].
-//
-// Locks are taken in the order mu, a call's lock, wokenMu. None is held during a read or a write.
+// An http2Conn is a connection that speaks HTTP/2.
 type http2Conn struct {
-	server *server
-	conn   net.Conn // the socket, or TLS on top of it
-	socket *socket
-	wakes  atomic.Int64
+	*conn
 
-	uploaded []*stream // whole requests that have not been started; owned by the goroutine that reads
+	wokenMu sync.Mutex // is taken last
+	woken   []*stream  // whose calls have new output
 
-	wokenMu sync.Mutex
-	woken   []*stream // whose calls have new output
+	framer   *http2.Framer // reads conn.unread
+	cancels  *rate.Limiter
+	slowed   bool      // it is not read for a moment, because of cancelRate
+	uploaded []*stream // whole requests that have not been started
 
-	mu       sync.Mutex         // guards the rest, and the streams
-	streams  map[uint32]*stream // those that are open
-	lastID   uint32             // the highest that the client has used
-	ready    []*stream          // those that may have something to send, in turn
-	out      []byte             // frames for the next write
-	encoder  *hpack.Encoder     // writes to block
+	open     map[uint32]*stream
+	lastID   uint32         // the highest that the client has used
+	ready    []*stream      // those that may have something to send, in turn
+	out      []byte         // frames for the next write
+	encoder  *hpack.Encoder // writes to block
 	block    bytes.Buffer
 	window   int64 // how much DATA may still be sent on the connection
-	sent     int64 // how much has been
+	dataSent int64 // how much has been
 	initial  int64 // the window with which a stream begins
 	received int   // how much of receiveWindow the client has used
-	idle     *time.Timer
-	ticking  bool          // a writer will be woken at the next tick
-	closing  bool          // out ends with GOAWAY, and no stream is open
-	flushed  chan struct{} // closed once nothing more will be written
+	ticking  bool  // it will be written at the next tick
+	closing  bool  // out ends with GOAWAY, and no stream is open
+	flushed  bool  // that has been transmitted
 
 	dismissed   bool   // the client has been told to leave; see [server.drain]
 	python      bool   // its library drops its open streams at a GOAWAY
 	fragile     bool   // it may be Python's or Node's, some of whose releases do so too
 	justRefused bool   // its latest response was a 429, or the 503 of a failing server
 	finalID     uint32 // the highest that is still served
-	pinged      int64  // what sent was at the last ping; see holdDrain
+	pinged      int64  // what dataSent was at the last ping; see holdDrain
 	arrived     int64  // and at the last that the client has answered
 }
 
-// serveHTTP2 serves a connection until it is closed, or ctx ends. Its first bytes have already been read, into unread.
-func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
-	defer from.socket.Close()
-	c := &http2Conn{
-		server: from.server, conn: from.Conn, socket: from.socket, finalID: math.MaxInt32,
-		streams: map[uint32]*stream{}, window: defaultWindow, initial: defaultWindow, flushed: make(chan struct{}),
+// hasGreeting reports whether b has all of a client's preface and its first frame, or is none.
+func hasGreeting(b []byte) bool {
+	if len(b) < len(http2.ClientPreface) {
+		return false
 	}
-	in := bufio.NewReader(io.MultiReader(unread, c))
-	c.encoder = hpack.NewEncoder(&c.block)
-	framer := http2.NewFramer(nil, in)
-	framer.SetMaxReadFrameSize(maxFrame)
-	framer.SetReuseFrames()
-	framer.ReadMetaHeaders, framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxHeader
+	frames, ok := bytes.CutPrefix(b, []byte(http2.ClientPreface))
+	return !ok || hasFrame(frames) || len(b) == readSize
+}
 
-	unwatch := context.AfterFunc(ctx, func() { c.socket.Close() })
-	err := c.greet(in, framer)
-	unwatch()
-	if err != nil {
+// hasFrame reports whether a framer can read b's first frame, with its continuations, or can tell what is wrong with them.
+func hasFrame(b []byte) bool {
+	const header = 9
+	for rest := b; len(rest) >= header; {
+		size, kind, flags := int(binary.BigEndian.Uint32(rest)>>8), http2.FrameType(rest[3]), http2.Flags(rest[4])
+		first := len(rest) == len(b)
+		switch {
+		case size > maxFrame, !first && (kind != http2.FrameContinuation || !bytes.Equal(rest[5:header], b[5:header])):
+			return true
+		case len(rest) < header+size:
+			return false
+		case first && kind != http2.FrameHeaders, flags.Has(http2.FlagHeadersEndHeaders):
+			return true
+		}
+		rest = rest[header+size:]
+	}
+	return false
+}
+
+// beginHTTP2 changes the protocol of a connection whose greeting has come.
+func (from *conn) beginHTTP2() {
+	c := &http2Conn{
+		conn: from, finalID: math.MaxInt32, open: map[uint32]*stream{}, window: defaultWindow, initial: defaultWindow,
+		cancels: rate.NewLimiter(cancelRate, maxStreams),
+	}
+	c.encoder = hpack.NewEncoder(&c.block)
+	c.framer = http2.NewFramer(nil, readerFunc(func(b []byte) (int, error) {
+		if len(c.unread) == 0 {
+			return 0, errProtocol // The headers are longer than readSize.
+		}
+		return copy(b, c.take(len(b))), nil
+	}))
+	c.framer.SetMaxReadFrameSize(maxFrame)
+	c.framer.SetReuseFrames()
+	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxHeader
+	if c.greet() != nil {
+		c.close()
 		return
 	}
-	c.idle = time.AfterFunc(idleTimeout, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.socket.isBehind(0) {
-			c.idle.Reset(idleTimeout)
-		} else if len(c.streams) == 0 {
-			c.goAway(nil)
-		}
-	})
-	defer c.idle.Stop()
-	defer context.AfterFunc(ctx, func() { c.end(nil) })()
-	dismiss := func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.dismiss()
-	}
-	c.socket.dismiss.Store(&dismiss)
-	defer context.AfterFunc(c.server.leaving, dismiss)()
-	c.end(c.read(framer))
-	<-c.flushed
+	c.http2, c.protocol = c, c
+	unwatch, done := context.AfterFunc(c.server.leaving, func() { c.do(c.dismiss) }), c.done
+	c.done = func() { unwatch(); done() }
+	c.transmit()
 }
 
-// Read starts the requests that have been uploaded, and then reads more of the connection. So a request reaches the
-// backend only after the frames that came with it, and not at all if one of those cancels it.
-func (c *http2Conn) Read(b []byte) (int, error) {
-	for _, st := range c.uploaded {
-		st.startInTurn()
-	}
-	c.uploaded = slices.Delete(c.uploaded, 0, len(c.uploaded))
-	return c.conn.Read(b)
-}
-
-// greet reads the client's preface and settings, and answers with the server's.
-func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
-	_ = c.conn.SetReadDeadline(time.Now().Add(c.server.ClientTimeout))
-	defer c.conn.SetReadDeadline(time.Time{})
-	preface := make([]byte, len(http2.ClientPreface))
-	if _, err := io.ReadFull(in, preface); err != nil || string(preface) != http2.ClientPreface {
+// greet reads the client's preface and settings, and puts the server's in the scratch's wire.
+func (c *http2Conn) greet() error {
+	if string(c.take(len(http2.ClientPreface))) != http2.ClientPreface {
 		return errProtocol
 	}
-	first, _ := framer.ReadFrame()
+	first, _ := c.framer.ReadFrame()
 	settings, ok := first.(*http2.SettingsFrame)
 	if !ok || settings.IsAck() {
 		return errProtocol
@@ -161,11 +153,8 @@ func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeader})
 	_ = ours.WriteWindowUpdate(0, receiveWindow-defaultWindow)
 	_ = ours.WriteSettingsAck()
-	if err := settings.ForeachSetting(c.apply); err != nil {
-		return err
-	}
-	_, err := c.conn.Write(hello.Bytes())
-	return err
+	c.w.wire = append(c.w.wire[:0], hello.Bytes()...)
+	return settings.ForeachSetting(c.apply)
 }
 
 var (
@@ -173,37 +162,85 @@ var (
 	errCancelled = errors.New("the client has cancelled an open stream")
 )
 
-// read handles the client's frames, until it leaves or breaks the protocol.
-func (c *http2Conn) read(framer *http2.Framer) error {
-	cancels := rate.NewLimiter(cancelRate, maxStreams)
-	for {
-		frame, err := framer.ReadFrame()
-		if _, ok := frame.(*http2.DataFrame); !ok {
-			c.server.turns.wait(generalStep) // a few bytes of headers can stand for thousands
+func (c *http2Conn) listens() bool { return !c.closing && !c.slowed }
+
+// receive handles the frames that have come, and then starts the requests that they have completed. So a request reaches the
+// backend only after the frames that came with it, and not at all if one of those cancels it.
+func (c *http2Conn) receive() (unfinished bool) {
+	steps := 0
+	mayGoOn := func() bool { // A few bytes of headers can stand for thousands.
+		steps++
+		return c.conn.listens() && (steps == 1 || !c.turnIsOver())
+	}
+	for hasFrame(c.unread) || len(c.unread) == readSize {
+		if !mayGoOn() {
+			return true
 		}
-		c.mu.Lock()
-		if err == nil {
-			err = c.handle(frame)
+		c.receiveFrame()
+	}
+	for len(c.uploaded) > 0 {
+		if !mayGoOn() {
+			return true
 		}
-		if e, ok := err.(http2.StreamError); ok {
-			err = c.reset(e)
+		st := c.uploaded[0]
+		c.uploaded = slices.Delete(c.uploaded, 0, 1)
+		if !st.closed {
+			st.start()
 		}
-		if len(c.out) > maxWrite { // the client asks for acknowledgements faster than they leave
-			err = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
-		}
-		c.mu.Unlock()
-		if err == errCancelled {
-			time.Sleep(cancels.Reserve().Delay())
-		} else if err != nil {
-			return err
-		}
+	}
+	return false
+}
+
+func (c *http2Conn) receiveFrame() {
+	frame, err := c.framer.ReadFrame()
+	if err == nil {
+		err = c.handle(frame)
+	}
+	if e, ok := err.(http2.StreamError); ok {
+		err = c.reset(e)
+	}
+	if len(c.out) > maxWrite { // the client asks for acknowledgements faster than they leave
+		err = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	if err == errCancelled {
+		c.slowDown(c.cancels.Reserve().Delay())
+	} else if err != nil {
+		c.goAway(err)
 	}
 }
 
-// handle acts on a frame. The caller holds c.mu.
+// slowDown stops reading for some time, which may be none.
+func (c *http2Conn) slowDown(d time.Duration) {
+	if d > 0 {
+		c.slowed = true
+		time.AfterFunc(d, func() {
+			c.do(func() {
+				c.slowed = false
+				c.resume()
+			})
+		})
+	}
+}
+
+// over reports whether the connection is closed, or has said that it will be.
+func (c *http2Conn) over() bool { return c.closing || c.closed }
+
+func (c *http2Conn) hangUp() { c.goAway(nil) }
+func (c *http2Conn) end()    { c.goAway(nil) }
+
+func (c *http2Conn) streams() iter.Seq[*stream] { return maps.Values(c.open) }
+
+func (c *http2Conn) forget(st *stream) {
+	delete(c.open, st.number)
+	if len(c.open) == 0 {
+		c.dismiss()
+	}
+}
+
+// handle acts on a frame.
 func (c *http2Conn) handle(frame http2.Frame) error {
 	h := frame.Header()
-	st := c.streams[h.StreamID]
+	st := c.open[h.StreamID]
 	needsStream := h.Type == http2.FrameData || h.Type == http2.FrameRSTStream || h.Type == http2.FrameWindowUpdate
 	if c.closing || needsStream && h.StreamID > c.lastID {
 		return errProtocol
@@ -213,11 +250,11 @@ func (c *http2Conn) handle(frame http2.Frame) error {
 	case *http2.MetaHeadersFrame:
 		switch {
 		case len(f.PseudoFields()) > 0 && h.StreamID > c.lastID && h.StreamID%2 == 1:
-			return c.open(f)
+			return c.begin(f)
 		case len(f.PseudoFields()) > 0 || !f.StreamEnded() || h.StreamID > c.lastID:
 			return errProtocol
 		case st != nil: // trailers, which only end the body
-			return st.receive(nil, true)
+			return c.receiveData(st, nil, true)
 		}
 	case *http2.DataFrame:
 		c.received += int(h.Length)
@@ -226,7 +263,7 @@ func (c *http2Conn) handle(frame http2.Frame) error {
 			c.received = 0
 		}
 		if st != nil {
-			return st.receive(f.Data(), f.StreamEnded())
+			return c.receiveData(st, f.Data(), f.StreamEnded())
 		}
 	case *http2.RSTStreamFrame:
 		if st != nil {
@@ -245,18 +282,18 @@ func (c *http2Conn) handle(frame http2.Frame) error {
 		case st != nil && c.initial+st.credit > math.MaxInt32:
 			return http2.StreamError{StreamID: h.StreamID, Code: http2.ErrCodeFlowControl}
 		case len(c.ready) > 0:
-			c.ringAtTick()
+			c.sendAtTick()
 		}
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
 			c.frame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
-			c.ringAtTick()
+			c.sendAtTick()
 			return f.ForeachSetting(c.apply)
 		}
 	case *http2.PingFrame:
 		if !f.IsAck() {
 			c.frame(http2.FramePing, http2.FlagPingAck, 0, f.Data[:])
-			c.ringAtTick()
+			c.sendAtTick()
 		} else {
 			c.arrived = int64(binary.BigEndian.Uint64(f.Data[:]))
 		}
@@ -278,123 +315,83 @@ func (c *http2Conn) apply(s http2.Setting) error {
 }
 
 // reset ends a stream on which the client has broken the protocol. If it was open, that counts as a cancellation, or
-// else a client could get round cancelRate. The caller holds c.mu.
+// else a client could get round cancelRate.
 func (c *http2Conn) reset(e http2.StreamError) error {
 	if c.closing || e.StreamID%2 == 0 {
 		return errProtocol
 	}
 	c.lastID = max(c.lastID, e.StreamID)
 	c.control(http2.FrameRSTStream, e.StreamID, uint32(e.Code))
-	if st := c.streams[e.StreamID]; st != nil {
+	if st := c.open[e.StreamID]; st != nil {
 		st.close(wire.ClientGone)
 		return errCancelled
 	}
 	return nil
 }
 
-// frame adds a frame to the next write. The caller holds c.mu.
+// frame adds a frame to the next write.
 func (c *http2Conn) frame(kind http2.FrameType, flags http2.Flags, id uint32, payload []byte) {
 	c.out = append(binary.BigEndian.AppendUint32(c.out, uint32(len(payload))<<8|uint32(kind)), byte(flags))
 	c.out = append(binary.BigEndian.AppendUint32(c.out, id), payload...)
 }
 
-// control sends a frame whose payload is one number. The caller holds c.mu.
+// control sends a frame whose payload is one number.
 func (c *http2Conn) control(kind http2.FrameType, id, value uint32) {
 	c.frame(kind, 0, id, binary.BigEndian.AppendUint32(nil, value))
-	c.ringAtTick()
+	c.sendAtTick()
 }
 
-// ring has a writer flush the connection. It never blocks. begun is false if a response's first part is waiting.
-func (c *http2Conn) ring(begun bool) {
-	if c.wakes.Add(1) == 1 {
-		c.server.Writers.add(c, begun)
-	}
-}
-
-// ringAtTick is ring for something that the backend has not timed. Under a release schedule that waits for a
-// tick, even if it is only the answer to a ping: see [Options.UntilTick]. The caller holds c.mu.
-func (c *http2Conn) ringAtTick() {
+// sendAtTick has something sent that the backend has not timed. Under a release schedule that waits for a
+// tick, even if it is only the answer to a ping: see [Options.UntilTick].
+func (c *http2Conn) sendAtTick() {
 	if c.server.UntilTick == nil {
-		c.ring(true)
+		c.dirty = true
 	} else if !c.ticking {
 		c.ticking = true
 		go func() {
 			c.server.awaitTick()
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.ticking = false
-			c.ring(true)
+			c.do(func() { c.ticking, c.dirty = false, true })
 		}()
 	}
 }
 
-// flush sends the waiting output of every stream in one write. If the socket's buffer is full, the connection gets a
-// goroutine of its own until the client catches up.
-func (c *http2Conn) flush(w *writer) {
-	seen := c.wakes.Load()
-	last := c.gather(w)
-	var err error
-	if len(w.wire) > 0 {
-		_, err = c.conn.Write(w.wire)
-	}
-	if err == nil && !last && c.socket.CaughtUp() {
-		c.disown(seen)
-		return
-	}
-	go func() {
-		if c.socket.Flush() == nil && err == nil && !last {
-			c.disown(seen)
-			return
-		}
-		c.end(nil)
-		c.socket.Close()
-		close(c.flushed)
-	}()
-}
-
-// disown is as [reply.disown].
-func (c *http2Conn) disown(seen int64) {
-	if c.wakes.Add(-seen) > 0 {
-		c.server.Writers.add(c, true)
-	}
-}
-
-// gather puts the frames of the next write in w.wire, and reports whether they are the connection's last.
-func (c *http2Conn) gather(w *writer) (last bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// send sends the waiting output of every stream in one write.
+func (c *http2Conn) send() {
 	c.wokenMu.Lock()
 	for _, st := range c.woken {
-		st.enqueue()
+		c.enqueue(st)
 	}
 	c.woken = slices.Delete(c.woken, 0, len(c.woken))
 	c.wokenMu.Unlock()
 
+	w := c.w
 	c.out = append(w.wire[:0], c.out...)
-	visited := 0
+	visited, more := 0, false
 	for n := len(c.ready); visited < n && len(c.out) < maxWrite; visited++ {
 		st := c.ready[visited]
 		st.queued = false
-		st.send(w)
+		more = c.sendStream(st) || more
 	}
 	c.ready = slices.Delete(c.ready, 0, visited)
-	if len(c.out) >= maxWrite {
-		c.ring(true)
+	if more || len(c.out) >= maxWrite {
+		c.queueWrite(false)
+		c.server.Writers.Flush()
 	}
-	w.wire, c.out = c.out, nil
-	return c.closing
+	w.wire, c.out, c.flushed = c.out, nil, c.closing
+	if len(w.wire) > 0 {
+		c.transmit()
+	}
 }
 
-// end is [http2Conn.goAway] for a caller that does not hold c.mu.
-func (c *http2Conn) end(err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.goAway(err)
+func (c *http2Conn) sent() {
+	if c.flushed {
+		c.close()
+	}
 }
 
-// goAway cancels every stream because of err, which may be nil. It has a writer tell the client and close the connection.
+// goAway cancels every stream because of err, which may be nil. It tells the client, and closes the connection.
 func (c *http2Conn) goAway(err error) {
-	if c.closing {
+	if c.over() {
 		return
 	}
 	why, code := c.socket.whyGone(), http2.ErrCodeNo
@@ -404,13 +401,13 @@ func (c *http2Conn) goAway(err error) {
 		code = http2.ErrCodeFrameSize
 	}
 	c.closing = true
-	for _, st := range c.streams {
+	for _, st := range c.open {
 		st.close(why)
 	}
 	if c.ticking { // A client can end its connection at any moment, and must not get a refusal before its tick that way.
 		c.out = nil
 	}
 	c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(min(c.lastID, c.finalID))<<32|uint64(code)))
-	c.ring(true)
-	time.AfterFunc(cutTimeout, func() { c.socket.Close() }) // in case the client is not reading
+	c.dirty = true
+	c.closeIn(cutTimeout) // in case the client is not reading
 }

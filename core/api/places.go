@@ -67,9 +67,9 @@ type place struct {
 	shares [3]*share        // from the widest
 	in     [3]*list.Element // of those; nil once it has been given up or lost
 
-	call       *Call  // once that has started
-	stopUpload func() // ends the request before then
-	late       bool   // see [server.serveOn]
+	stream *stream // nil for a connection's
+	call   *Call   // once that has started
+	late   bool    // see [server.serveOn]
 }
 
 // rival returns the share from which a client may take a place, or nil. That holds an eighth of all, and over twice as
@@ -142,7 +142,7 @@ func (ps *places) insert(p *place) {
 // cheapest returns the place whose loss wastes least: one of the oldest if that is an idle connection, or the newest.
 func (s *share) cheapest() *place {
 	for e, n := s.held.Front(), 0; e != nil && n < 256; e, n = e.Next(), n+1 {
-		if p := e.Value.(*place); p.stopUpload == nil && len(p.socket.openCalls()) == 0 {
+		if p := e.Value.(*place); p.stream == nil && len(p.socket.openCalls()) == 0 {
 			return p
 		}
 	}
@@ -216,7 +216,7 @@ func (s *server) evictCall(p *place) {
 	call := p.call
 	s.callPlaces.mu.Unlock()
 	if call == nil {
-		p.stopUpload()
+		p.stream.stopUpload()
 		return
 	}
 	call.Source.Evict()
@@ -233,23 +233,24 @@ func (s *server) evictConn(socket *socket) {
 	if len(calls) > 0 {
 		time.Sleep(cutTimeout)
 	}
-	socket.Close()
+	socket.conn.do(socket.conn.close)
 }
 
 // withLeaving returns the most connections or calls that there may be, with those that have lost their places.
 func withLeaving(limit int) int64 { return int64(limit + min(limit/2, 512)) }
 
-// reserve finds a place for a call. stopUpload must end the request if its body is still coming, and else do nothing.
-func (s *server) reserve(h *head, from *socket, stopUpload func()) (_ reservation, ok bool) {
+// reserve finds a place for a stream's call, and reports whether there is one.
+func (s *server) reserve(st *stream) (ok bool) {
+	h, from := &st.head, &st.conn.socket
 	who := client{from.clientAddress(h), keyOf(&h.headers)}
 	s.callPlaces.mu.Lock()
 	h.modest = s.callPlaces.rival(who) != nil
 	s.callPlaces.mu.Unlock()
-	if s.Overloaded != nil && s.Overloaded(h.modest, 0) {
-		return reservation{}, false
+	if s.Overloaded != nil && s.Overloaded(h.modest, st.conn.waited) {
+		return false
 	}
-	t := reservation{server: s, place: &place{client: who, socket: from, stopUpload: stopUpload}}
-	h.place, t.place.late = t.place, s.leaving.Err() != nil && !s.sendsAway(from)
+	st.place = place{client: who, socket: from, stream: st, late: s.leaving.Err() != nil && !s.sendsAway(from)}
+	t := reservation{server: s, place: &st.place}
 	from.addCall(t.place)
 	var lost *place
 	if s.calls.Add(1) <= withLeaving(s.MaxCalls) && !from.evicted.Load() {
@@ -257,9 +258,10 @@ func (s *server) reserve(h *head, from *socket, stopUpload func()) (_ reservatio
 	}
 	if !ok {
 		t.release()
-		return reservation{}, false
+		return false
 	} else if lost != nil {
 		go s.evictCall(lost)
 	}
-	return t, true
+	st.reservation = t
+	return true
 }

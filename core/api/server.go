@@ -5,11 +5,12 @@
 //     that a link.Request cannot hold, causes an error. It is never silently dropped.
 //   - Every byte of a response outside its body and its receipt is written by this package. The body is only what
 //     the backend has passed to [Call.Write], so this package never holds a byte that is not ready for the client.
-//   - No client can make the backend wait, starve it of processor time (turns.go), or make the server's memory
+//   - No client can make the backend wait, starve it of processor time (loops.go), or make the server's memory
 //     grow without bound. A request costs at most a fixed time for each of its bytes.
 //
-// Read call.go first: [Backend] and [Call] are the whole interface to the tap. conn.go begins HTTP/1.1, and http2.go
-// HTTP/2. Both are our own, because net/http takes a wake-up and a write for each token: see journal/http-server.md.
+// Read call.go first: [Backend] and [Call] are the whole interface to the tap. loops.go gives each connection its turns,
+// conn.go has what a turn is, and stream.go follows a request. HTTP/1.1 and HTTP/2 are our own, because net/http takes a
+// wake-up and a write for each token: see journal/http-server.md.
 package api
 
 import (
@@ -25,6 +26,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/monitor"
+	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -35,7 +37,7 @@ const (
 	idleTimeout = 2 * time.Minute
 
 	// The first smallBody bytes of a body do not count against Options.MaxBytes, so that huge uploads
-	// cannot crowd out ordinary requests. It is also the size of a connection's read buffer.
+	// cannot crowd out ordinary requests.
 	smallBody = wire.SmallBody
 )
 
@@ -102,12 +104,14 @@ type Options struct {
 type server struct {
 	Options
 	backend Backend
-	turns   turns
+	poller  nonblock.Poller
+	polled  time.Time // when the clients were last looked at, or known to be silent; owned by poll
+	readers crew
 	stalls  stallClock
 	began   time.Time
 
-	large, huge            largeTurns
-	connPlaces, callPlaces places
+	large, huge, handshakes asideTurns
+	connPlaces, callPlaces  places
 
 	conns     atomic.Int64 // open sockets
 	calls     atomic.Int64 // reservations
@@ -165,9 +169,11 @@ func newServer(backend Backend, o Options) *server {
 	s.answerBytes = memory{limit: o.MaxBytes, kind: 2}
 	s.large.init()
 	s.huge.init()
+	s.handshakes.init()
+	s.readers.reads = true
 
 	o.Metrics.Gauge("http_connections", "Open connections of clients.", monitor.Of(s.conns.Load))
-	o.Metrics.Gauge("http_waiting_steps", "Clients' work that is held back because the process is behind.", monitor.Of(s.turns.queued))
+	o.Metrics.Gauge("http_waiting_steps", "Connections that wait for their turn to be read.", monitor.Of(s.readers.waiting))
 	o.Metrics.Gauge("http_calls", "Requests being uploaded or answered.", monitor.Of(s.calls.Load))
 	o.Metrics.Gauge("http_client_addresses", "Addresses that those requests come from. A balancer that hides its clients is one.",
 		monitor.Of(s.callPlaces.addresses.Load))
@@ -175,7 +181,7 @@ func newServer(backend Backend, o Options) *server {
 	o.Metrics.Gauge("http_open_body_bytes", "Bytes of open large requests. Near 4 GiB, more get 429.",
 		monitor.Of(s.openBytes.Load))
 	o.Metrics.Gauge("http_long_answer_bytes", "Bytes that long answers hold. Near 512 MiB, they are cut.", monitor.Of(s.answerBytes.Load))
-	o.Metrics.Gauge("http_unwritten_replies", "Replies with output that waits for a writer.", monitor.Of(s.Writers.waiting))
+	o.Metrics.Gauge("http_unwritten_replies", "Connections with output that waits for a writer.", monitor.Of(s.Writers.waiting))
 	o.Metrics.Counter("http_missing_proxy_headers_total", "Connections from --proxy-protocol-from that were closed for lack of a PROXY header.",
 		monitor.Of(s.unproxied.Load))
 	s.rejected = o.Metrics.CounterBy("code", "http_errors_total", "Responses with an error status.",
@@ -200,6 +206,14 @@ func maxConns() int {
 // Serve answers clients on l until ctx ends. It then drains, closes l and every connection, and returns nil.
 func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
 	s := newServer(backend, o)
+	var err error
+	if s.poller, err = nonblock.NewPoller(l); err != nil {
+		l.Close()
+		return err
+	}
+	s.polled = time.Now()
+	go s.poll()
+	defer s.poller.Close()
 	// The serving context outlives ctx by the length of the drain. Its end closes every connection.
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop() // l may fail just as ctx ends, and Serve return before the drain has begun
@@ -207,7 +221,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	context.AfterFunc(serving, func() { l.Close() })
 	var running sync.WaitGroup
 	defer running.Wait()
-	go s.stalls.run(serving, &s.turns)
+	go s.stalls.run(serving, &s.readers)
 	go s.dismissStranded(serving)
 	go s.awaitBackend(ctx)
 	for {
@@ -222,17 +236,12 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 			stop()
 			return err
 		}
-		s.turns.wait(acceptingStep)
-		socket := s.newSocket(accepted)
-		if socket == nil {
-			continue
+		if c := s.newConn(accepted); c != nil {
+			running.Add(1)
+			c.closeAt(serving, running.Done)
+			c.socket.beginStep() // The next ones wait in the kernel, where those that give up cost least.
+			running.Go(c.open)
 		}
-		s.turns.wait(connectingStep) // The next ones wait in the kernel, where those that give up cost least.
-		running.Go(func() {
-			if c := s.newConn(serving, socket); c != nil {
-				running.Go(func() { c.run(serving) }) // A TLS handshake has left this goroutine with a large stack.
-			}
-		})
 	}
 }
 
@@ -244,18 +253,26 @@ func (s *server) awaitBackend(ctx context.Context) {
 	}
 }
 
+func (s *server) isOpen() bool {
+	select {
+	case <-s.opened:
+		return true
+	default:
+		return false
+	}
+}
+
 // awaitTick waits for the next tick, if there is a release schedule.
 func (s *server) awaitTick() {
 	if s.UntilTick != nil {
 		time.Sleep(s.UntilTick())
-		s.turns.wait(cheapStep) // thousands may wake at once
 	}
 }
 
-// start parses a request's body, which it does not keep, and hands the call to the backend. The call invokes wake
-// whenever it has output, possibly before start returns. fit is the call's [reservation.fit].
-func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool, wake func()) (*Call, *openai.Error) {
-	<-s.opened
+// start parses a stream's body, which it does not keep, and hands the call to the backend. fit is the stream's
+// [reservation.fit]. It does not need the connection's lock.
+func (s *server) start(st *stream, body []byte, fit func(int) bool) (*Call, *openai.Error) {
+	h, socket := &st.head, &st.conn.socket
 	salt := openai.NewSalt(time.Now())
 	h.id = openai.IDOf(salt)
 	switch {
@@ -291,9 +308,9 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 		Request:      request.Request,
 		Shape:        request.Shape(),
 		Headers:      h.headers,
-		Client:       h.place.charged(),
+		Client:       st.place.charged(),
 		Modest:       h.modest,
-		Heavy:        s.openBytes.heavy(h.place, int64(len(body))),
+		Heavy:        s.openBytes.heavy(&st.place, int64(len(body))),
 		EveryRelease: request.Stream && h.receipts != "",
 		WantsLeases:  h.receipts != "",
 		Unsigned:     request.Stream && !s.isDirect(h, socket),
@@ -305,23 +322,17 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 		Dialect:      d,
 		Parsed:       request,
 		Body:         body,
-		wake:         wake,
+		to:           st,
 		server:       s,
-		socket:       socket,
-		place:        h.place,
+		place:        &st.place,
 	}
 	cancel, err := s.backend.Start(call)
 	call.Dialect, call.Parsed, call.Body = nil, nil, nil
-	s.Flush()
 	if err != nil {
 		return nil, clientError(err)
 	}
 	call.otherName = s.noteHost(h.host) && (socket.nearby || s.Balanced)
-	call.started(func(why wire.FinishReason) {
-		s.abandoned(why.String())
-		cancel(why)
-		s.Flush()
-	})
+	call.started(cancel)
 	return call, nil
 }
 

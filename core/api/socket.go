@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"slices"
@@ -21,10 +20,11 @@ import (
 
 // A socket is a client's connection beneath TLS, which can be read and written without blocking.
 //
-// Its backlog is bounded by its writers. A [reply] writes nothing more until the backlog is gone. And Read
-// waits for the same, since a client can make TLS write by sending it a key update.
+// Its backlog is bounded, because its [conn] is neither written nor read while it has one.
 type socket struct {
 	nonblock.Conn
+	sealed *[]byte // where writes go, while they are being gathered
+	conn   *conn
 	server *server
 	closed atomic.Bool
 	signed bool // see [wire.Connection]
@@ -39,40 +39,33 @@ type socket struct {
 	accepted time.Time
 	tenure   float64
 	refused  atomic.Bool
-	dismiss  atomic.Pointer[func()] // sends its client away now, if that loses no answer
 
 	place   place
 	evicted atomic.Bool // it has lost its place, and takes no more calls
 	callsMu sync.Mutex
 	calls   []*place
 
-	// Owned by the goroutine that reads.
-	reading     readMode
+	// Owned by the goroutine that opens the connection, and then guarded by its lock.
+	stepBegan   time.Time // zero unless it has a turn: see [socket.beginStep]
 	handshaking bool
 	asksHealth  bool   // in the clear, where a handshake was due
+	ahead       []byte // what was read for the handshake, and TLS has yet to take
+	polled      bool   // the loops have it
+	allowance   int    // how many more bytes it may read in this turn
 	signature   string // until the first request has taken it
 }
 
-// A readMode says how far [socket.Read] goes to find bytes.
-type readMode uint8
-
-const (
-	readBlocking readMode = iota // wait for the client
-	readReady                    // take only what the kernel already has
-	readNothing                  // do not even ask the kernel, so that TLS returns only what it has buffered
-)
-
-// errWouldBlock is the result of a read that found nothing, and was not to wait. It is a timeout, because
-// crypto/tls can carry on after one.
-var errWouldBlock = os.ErrDeadlineExceeded
-
-// newSocket wraps a connection. It closes it and returns nil if the client has gone, or can get no place.
-func (s *server) newSocket(accepted net.Conn) *socket {
-	socket := &socket{server: s, late: s.leaving.Err() != nil, accepted: time.Now(), tenure: drawTenure()}
+// newConn wraps a connection. It closes it and returns nil if the client has gone, or can get no place.
+func (s *server) newConn(accepted net.Conn) *conn {
+	c := &conn{server: s}
+	socket := &c.socket
+	socket.conn, socket.server = c, s
+	socket.late, socket.accepted, socket.tenure = s.leaving.Err() != nil, time.Now(), drawTenure()
 	peer := peerOf(accepted)
 	socket.proxied, socket.forwards = within(s.ProxyProtocolFrom, peer), within(s.ForwardedForFrom, peer)
 	socket.nearby = socket.proxied || socket.forwards || peer.IsPrivate() || !peer.IsGlobalUnicast()
 	socket.Init(accepted, s.ClientTimeout)
+	socket.SetMode(nonblock.Direct)
 	socket.MayWait = func(since, moved time.Time) bool { return len(socket.openCalls()) > 0 && s.mayWait(since, moved) }
 	socket.place = place{client: client{addressOf(peer), 1}, socket: socket}
 	var lost *place
@@ -86,7 +79,7 @@ func (s *server) newSocket(accepted net.Conn) *socket {
 	} else if lost != nil {
 		go s.evictConn(lost.socket)
 	}
-	return socket
+	return c
 }
 
 func (s *socket) addCall(p *place) {
@@ -115,25 +108,78 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
-// Read returns bytes only when it is their turn to be handled. Whatever a client makes the server do, in TLS or in
-// either version of HTTP, begins here.
-func (s *socket) Read(b []byte) (int, error) {
-	n, err := s.read(b)
-	step := cheapStep
+// Read waits for the client only until the loops have the connection.
+func (s *socket) Read(b []byte) (n int, err error) {
 	switch {
-	case n == 0:
-		return 0, err
+	case len(s.ahead) > 0:
+	case s.polled && s.allowance <= 0:
+		return 0, nonblock.ErrWouldBlock
+	case s.polled:
+		n, err = s.ReadNow(b)
+		s.allowance -= n
+		return n, err
 	case s.handshaking:
-		step = connectingStep
-		s.asksHealth = s.asksHealth || bytes.HasPrefix(b[:n], []byte("GET /health "))
-	case n > smallStep:
-		step = costlyStep
+		err = s.readStep()
+	default:
+		s.endStep()
+		return s.Conn.Read(b)
 	}
-	// Bytes that are sent and abandoned cost a flood nothing, and would keep the clients who are still there waiting.
-	if s.server.turns.wait(step) && s.wasReset() {
-		return 0, net.ErrClosed
+	n = copy(b, s.ahead)
+	s.ahead = s.ahead[n:]
+	if len(s.ahead) == 0 {
+		s.ahead = nil
 	}
 	return n, err
+}
+
+// readStep waits for the client's next message in a handshake, and then for a turn in which to handle it.
+func (s *socket) readStep() error {
+	s.endStep()
+	message := make([]byte, 4<<10)
+	n, err := s.Conn.Read(message)
+	if n == 0 {
+		return err
+	}
+	s.beginStep()
+	if s.wasReset() {
+		return net.ErrClosed
+	}
+	s.ahead, s.asksHealth = message[:n], s.asksHealth || bytes.HasPrefix(message[:n], []byte("GET /health "))
+	return nil
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	if s.sealed != nil {
+		*s.sealed = append(*s.sealed, b...)
+		return len(b), nil
+	}
+	return s.Conn.Write(b)
+}
+
+// writeThrough writes a scratch's wire to the socket or to its TLS, which would make a system call for each record.
+func (s *socket) writeThrough(to net.Conn, w *scratch) error {
+	const record = 16 << 10
+	if len(w.wire) <= record {
+		_, err := to.Write(w.wire)
+		return err
+	}
+	w.sealed, s.sealed = w.sealed[:0], &w.sealed
+	_, err := to.Write(w.wire)
+	s.sealed = nil
+	if err == nil {
+		_, err = s.Conn.Write(w.sealed)
+	}
+	return err
+}
+
+// closeWrite tells the client that nothing more will be sent, to the socket or to its TLS.
+func (s *socket) closeWrite(to net.Conn) {
+	for _, layer := range []net.Conn{to, s.Conn.Conn} {
+		if layer, ok := layer.(interface{ CloseWrite() error }); ok {
+			_ = layer.CloseWrite()
+		}
+	}
+	s.Control(func(fd int) { _ = syscall.Shutdown(fd, syscall.SHUT_WR) }) // which may have left that connection for the poller
 }
 
 // wasReset reports whether the client has reset the connection. The kernel would still hand out all that it had sent.
@@ -147,11 +193,12 @@ func (s *socket) wasReset() bool {
 // refuseIfGone is a [tls.Config.GetConfigForClient], which runs just before the costly part of a handshake. It ends one whose
 // client has hung up after its first message.
 func refuseIfGone(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	gone := hello.Conn.(*socket).ask(func(fd int) bool {
+	s := hello.Conn.(*socket)
+	gone := s.ask(func(fd int) bool {
 		n, _, err := syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK)
 		return err == nil && n == 0 || err == syscall.ECONNRESET
 	})
-	if gone || hello.Context().Err() != nil { // A socket that the server has closed cannot be asked.
+	if gone || s.closed.Load() { // A socket that the server has closed cannot be asked.
 		return nil, net.ErrClosed
 	}
 	return nil, nil
@@ -175,36 +222,8 @@ func (s *socket) acknowledge() {
 }
 
 func (s *socket) ask(question func(fd int) bool) (yes bool) {
-	if s.Raw != nil {
-		_ = s.Raw.Control(func(fd uintptr) { yes = question(int(fd)) })
-	}
+	s.Control(func(fd int) { yes = question(fd) })
 	return yes
-}
-
-func (s *socket) read(b []byte) (n int, err error) {
-	if s.reading == readNothing {
-		return 0, errWouldBlock
-	}
-	if s.Flush() != nil {
-		return 0, net.ErrClosed
-	}
-	if s.reading == readBlocking || s.Raw == nil {
-		return s.Conn.Read(b)
-	}
-	closed := s.Raw.Control(func(fd uintptr) {
-		for err = syscall.EINTR; err == syscall.EINTR; {
-			n, err = syscall.Read(int(fd), b)
-		}
-	})
-	switch {
-	case n > 0:
-		return n, nil
-	case err == syscall.EAGAIN:
-		return 0, errWouldBlock
-	case err == nil && closed == nil:
-		return 0, io.EOF
-	}
-	return 0, net.ErrClosed
 }
 
 // whyGone returns the reason with which the calls of a broken connection end.

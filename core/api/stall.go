@@ -22,9 +22,9 @@ type stallClock struct {
 }
 
 // run keeps the clock until ctx ends.
-func (c *stallClock) run(ctx context.Context, turns *turns) {
+func (c *stallClock) run(ctx context.Context, readers *crew) {
 	for c.look(false); sleep.Beat(ctx, sleep.Tick); {
-		c.look(turns.queued() > 0)
+		c.look(readers.lag() > tolerableLag)
 	}
 }
 

@@ -1,34 +1,29 @@
 package api
 
 import (
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tapseal/tapseal/core/openai"
 )
 
-// A lateReader times out, but only so long after its deadline.
-type lateReader struct {
-	deadline time.Time
-	late     time.Duration
-}
-
-func (r *lateReader) setDeadline(t time.Time) error {
-	r.deadline = t
-	return nil
-}
-
-func (r *lateReader) Read([]byte) (int, error) {
-	time.Sleep(time.Until(r.deadline) + r.late)
-	return 0, os.ErrDeadlineExceeded
+// stalledUpload returns the error for a body that never comes, if the server notices that so long after its deadline.
+func stalledUpload(s *server, late time.Duration) *openai.Error {
+	c, p := newScripted(s)
+	st := &stream{conn: c, head: head{form: form{method: "POST"}, path: openai.CompletionsPath, length: 100}}
+	c.closed = true // so that it sets no timer
+	c.do(func() { _ = st.admit() && st.upload(nil, false) })
+	time.Sleep(time.Until(st.deadline) + late)
+	c.do(st.expire)
+	return p.refusal
 }
 
 func TestAServerThatWasStalledDoesNotBlameTheClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newServer(nil, Options{})
 		for late, status := range map[time.Duration]int{0: 408, 2 * time.Second: 503} {
-			r := &lateReader{late: late}
-			if _, e := s.readBody(r, 100, r.setDeadline, &reservation{server: s}); e.Status != status || !closesConnection(e) {
+			if e := stalledUpload(s, late); e.Status != status || !closesConnection(e) {
 				t.Errorf("%v after the deadline, the error is %+v", late, e)
 			}
 		}
@@ -41,18 +36,19 @@ func TestAStallDuringAnUploadIsNotTheClientsFault(t *testing.T) {
 		meanwhile func(*testing.T, *server)
 		status    int
 	}{
-		"no stall": {func(t *testing.T, s *server) { s.stalls.run(t.Context(), &s.turns) }, 408},
+		"no stall": {func(t *testing.T, s *server) { s.stalls.run(t.Context(), &s.readers) }, 408},
 		"a pause":  {func(_ *testing.T, s *server) { s.stalls.look(false) }, 503},
 		"a backlog": {func(t *testing.T, s *server) {
-			s.turns.waiting = 1
-			s.stalls.run(t.Context(), &s.turns)
+			s.readers.add(new(conn), true, time.Now())
+			s.readers.open()
+			s.stalls.run(t.Context(), &s.readers)
 		}, 503},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s, r := newServer(nil, Options{}), new(lateReader)
+			s := newServer(nil, Options{})
 			s.stalls.stalled = time.Hour // An earlier one excuses nothing.
 			go c.meanwhile(t, s)
-			if _, e := s.readBody(r, 100, r.setDeadline, &reservation{server: s}); e.Status != c.status {
+			if e := stalledUpload(s, 0); e.Status != c.status {
 				t.Errorf("with %s, the error is %+v", name, e)
 			}
 		})

@@ -74,8 +74,12 @@ func (s *server) dismissStranded(ctx context.Context) {
 		}
 		s.failingSince.CompareAndSwap(nil, new(time.Now()))
 		for _, p := range s.connPlaces.list() {
-			if dismiss := p.socket.dismiss.Load(); dismiss != nil && p.socket.stranded() {
-				(*dismiss)()
+			if c := p.socket.conn; p.socket.stranded() {
+				c.do(func() {
+					if c.protocol != nil && !c.closed {
+						c.protocol.dismiss()
+					}
+				})
 			}
 		}
 	}

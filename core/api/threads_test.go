@@ -11,7 +11,7 @@ import (
 )
 
 // A tap that other programs starve uses as little time as an idle one.
-func TestATapThatHoldsStepsBackGetsASecondThread(t *testing.T) {
+func TestATapThatIsBehindItsClientsGetsASecondThread(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	var running sync.WaitGroup
@@ -27,12 +27,8 @@ func TestATapThatHoldsStepsBackGetsASecondThread(t *testing.T) {
 		}
 	}
 	await(1)
-	held := &turns{waking: 1}
-	running.Go(held.probe)
-	defer func() {
-		held.mu.Lock()
-		defer held.mu.Unlock()
-		held.waking = 0
-	}()
+	s := newServer(nil, Options{})
+	flood := newFlood(s, 100)
+	defer flood.stop()
 	await(2)
 }

@@ -1,6 +1,6 @@
 // Package nonblock has a connection whose writes never wait, to lie beneath crypto/tls. TLS must never see half of a record
 // written, so Write always takes everything. What the kernel has no room for goes into a backlog, which a goroutine sends
-// as the peer catches up. The writer must bound that backlog.
+// as the peer catches up. The writer must bound that backlog. With a [Poller], its reads never wait either.
 package nonblock
 
 import (
@@ -31,6 +31,8 @@ type Conn struct {
 	// MayWait, if it is set, is asked at each timeout of a backlog, and may grant another.
 	MayWait func(began, moved time.Time) bool
 
+	source source // nil unless a [Poller] has it
+
 	mu      sync.Mutex
 	mode    Mode
 	fd      int            // -1 once it is closed, or without Raw; Raw would cost each token three cache misses
@@ -60,6 +62,15 @@ func (c *Conn) LimitUnsent(bytes int) {
 		})
 	} else if simulated, ok := c.Conn.(interface{ LimitUnsent(int) }); ok {
 		simulated.LimitUnsent(bytes)
+	}
+}
+
+// Control calls f with the connection's descriptor, unless it has none or is closed. f must not block.
+func (c *Conn) Control(f func(fd int)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.fd >= 0 {
+		f(c.fd)
 	}
 }
 
@@ -142,21 +153,23 @@ func (c *Conn) send(b []byte) {
 // sendBacklog writes until the backlog is empty, or the timeout has passed. It does not hold c.mu while it writes.
 func (c *Conn) sendBacklog() {
 	began := time.Now()
-	if c.timeout > 0 {
-		_ = c.SetWriteDeadline(began.Add(c.timeout))
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	out := c.out
+	timed, _ := out.(interface{ SetWriteDeadline(time.Time) error })
+	if c.timeout > 0 {
+		_ = timed.SetWriteDeadline(began.Add(c.timeout))
+	}
 	for moved := began; len(c.backlog) > 0 && c.err == nil; {
 		next := c.backlog
 		c.backlog = nil
 		c.mu.Unlock()
-		n, err := c.out.Write(next)
+		n, err := out.Write(next)
 		if n > 0 {
 			moved = time.Now()
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) && c.MayWait != nil && c.MayWait(began, moved) {
-			err = c.SetWriteDeadline(time.Now().Add(c.timeout))
+			err = timed.SetWriteDeadline(time.Now().Add(c.timeout))
 		}
 		c.mu.Lock()
 		c.backlog, c.err = slices.Insert(c.backlog, 0, next[n:]...), err

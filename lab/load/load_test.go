@@ -62,6 +62,7 @@ func serve(t *testing.T, spoil func(*release)) Config {
 				time.Sleep(r.delay)
 				part, receipt := tap.Encode(&r.Piece)
 				openaitest.To(call).Send(part, &r.Piece, r.receipt(receipt), nil)
+				call.Flush()
 			}
 		}()
 		return func(wire.FinishReason) {}, nil

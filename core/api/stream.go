@@ -1,0 +1,196 @@
+package api
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/threads"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// A stream is one request and its response, in either version of HTTP. It is open until the response has been sent, or
+// has been given up. Its connection's lock guards it.
+type stream struct {
+	conn   *conn
+	call   *Call // nil until it has started
+	begun  bool  // the response's headers have been sent
+	closed bool
+	flow   // for HTTP/2
+
+	head
+	place       place
+	reservation reservation // zero if it has none
+	began       time.Time
+	stalled     time.Duration // what the server's stall clock read then
+	body        []byte
+	uploading   bool          // the body is wanted, and has not ended
+	gone        chan struct{} // for a request that is parsed aside; closed with the stream
+
+	// The client must have sent more of the body, or made room in its window, by the deadline, unless that is zero.
+	deadline time.Time
+}
+
+// admit decides a request from its head. It answers it, unless the body is wanted.
+func (st *stream) admit() (wanted bool) {
+	s := st.conn.server
+	wanted, json, e := s.admit(st)
+	if !wanted {
+		st.answer(json, e)
+		return false
+	}
+	st.uploading, st.began, st.stalled = true, st.conn.w.now, s.stalls.read()
+	return true
+}
+
+// upload copies the next part of the request's body, and reports whether the request goes on. Memory is allocated and
+// reserved only as bytes arrive, so a client cannot hold memory by declaring a large size and then stalling.
+func (st *stream) upload(data []byte, last bool) bool {
+	s, limit := st.conn.server, st.length
+	if limit < 0 {
+		limit = s.MaxBody
+	}
+	if len(st.body)+len(data) > limit {
+		st.answer(nil, errTooLarge)
+		return false
+	}
+	for rest := data; len(rest) > 0; {
+		if len(st.body) == cap(st.body) && !st.reservation.enlarge(&st.body, limit) {
+			st.answer(nil, openai.ErrOverloaded)
+			return false
+		}
+		n := min(len(rest), cap(st.body)-len(st.body))
+		st.body, rest = append(st.body, rest[:n]...), rest[n:]
+	}
+	if last {
+		st.uploading, st.deadline = false, time.Time{}
+	} else if len(data) > 0 || st.deadline.IsZero() {
+		st.setDeadline(s.uploadDeadline(st.began, len(st.body)))
+		st.conn.w.uploading = st.conn.w.uploading || max(st.length, len(st.body)) > smallBody
+	}
+	return true
+}
+
+// stopUpload ends a request whose body is still coming. It takes the connection's lock itself.
+func (st *stream) stopUpload() {
+	c := st.conn
+	c.do(func() {
+		if st.uploading && c.http2 != nil {
+			st.answer(nil, openai.ErrOverloaded)
+		} else if st.uploading {
+			c.close()
+		}
+	})
+}
+
+// start starts the call of a request that has been uploaded. One that is large, or must wait for the backend, is started
+// aside. Its connection is still read, and it costs nothing more if its client leaves first.
+func (st *stream) start() {
+	c, s, body := st.conn, st.conn.server, st.body
+	st.body = nil
+	if len(body) <= largestStep && s.isOpen() {
+		call, e := s.start(st, body, st.reservation.fit)
+		st.started(call, e, len(body))
+		return
+	}
+	if st.reservation.memory == nil { // It is in the scratch.
+		body = bytes.Clone(body)
+	}
+	st.gone = make(chan struct{})
+	go st.startAside(c, body)
+}
+
+// startAside does not need the connection's lock.
+func (st *stream) startAside(c *conn, body []byte) {
+	s := c.server
+	<-s.opened
+	if len(body) > largestStep {
+		turns := s.turnsOf(body)
+		if !turns.begin(st.gone) {
+			return
+		}
+		defer turns.end()
+		threads.BeforeLongTask()
+	}
+	select {
+	case <-st.gone:
+		return
+	default:
+	}
+	call, e := s.start(st, body, func(prompt int) (fits bool) {
+		c.do(func() { fits = !st.closed && st.reservation.fit(prompt) })
+		return fits
+	})
+	c.do(func() { st.started(call, e, len(body)) })
+}
+
+// started takes the result of [server.start], for a body of some size.
+func (st *stream) started(call *Call, e *openai.Error, size int) {
+	c := st.conn
+	c.w.flush = c.server.Flush
+	switch {
+	case st.closed && e == nil:
+		call.abandon(wire.ClientGone)
+		call.free()
+	case st.closed:
+	case e != nil:
+		st.answer(nil, e)
+	default:
+		st.call = call
+		st.reservation.started(call, size)
+		if call.waiting.Load() > 0 || call.Ended() { // A writer may have come too early.
+			st.wake(true)
+			c.server.Writers.Flush()
+		}
+	}
+}
+
+// wake tells the stream that its call has output, which may be its first. It does not need the connection's lock.
+func (st *stream) wake(first bool) {
+	if h2 := st.conn.http2; h2 != nil {
+		h2.wokenMu.Lock()
+		h2.woken = append(h2.woken, st)
+		h2.wokenMu.Unlock()
+	}
+	st.conn.queueWrite(first)
+}
+
+// answer sends a response of the server's own: the error if there is one, or else the JSON, or else no content.
+func (st *stream) answer(json []byte, e *openai.Error) {
+	st.uploading, st.body, st.deadline = false, nil, time.Time{}
+	st.conn.protocol.answer(st, output{body: json, refusal: e, last: true})
+}
+
+func (st *stream) setDeadline(t time.Time) {
+	st.deadline = t
+	st.conn.expireBy(t)
+}
+
+// expire is called when the deadline has passed.
+func (st *stream) expire() {
+	if st.uploading {
+		st.answer(nil, st.conn.server.timedOut(st.deadline, st.stalled))
+	} else {
+		st.conn.http2.windowExpired(st)
+	}
+}
+
+// close frees all that an open stream holds. If its call has not ended, it is cancelled for the given reason.
+func (st *stream) close(why wire.FinishReason) {
+	c := st.conn
+	st.closed, st.uploading, st.body, st.unsent, st.deadline = true, false, nil, nil, time.Time{}
+	if st.call != nil {
+		if st.call.abandon(why) {
+			c.w.flush = c.server.Flush
+		}
+		st.call.free()
+	}
+	if st.gone != nil {
+		close(st.gone)
+	}
+	if st.reservation.server != nil {
+		st.reservation.release()
+	}
+	c.active = c.w.now
+	c.protocol.forget(st)
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package nonblock
+
+func newKernelPoller() (Poller, error) { return newPortablePoller(), nil }
