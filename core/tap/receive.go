@@ -152,8 +152,6 @@ func (c *conn) take(ctx context.Context, msg *linkpb.Message) error {
 		if len(c.early) == 0 || c.early[0].frame.Number > retained {
 			c.session.relay.NoteStored(link.ConnID{Lane: c.session.id, Conn: c.number}, m.admitted, msg.Stored, msg.Checkpoint)
 		}
-		m.size = int64(min(max(m.bytes(), maxWaiting/maxCommitting), maxWaiting))
-		_ = c.room.Acquire(context.Background(), m.size) // It waits only for release, which a recorded frame must reach.
 		c.letRelease(m)
 	}
 	if len(c.early) > link.MaxEarly {
@@ -171,6 +169,10 @@ func (c *conn) take(ctx context.Context, msg *linkpb.Message) error {
 // awaitRoom waits until the link's limits let it record a frame that is retained, and charges the frame to them.
 func (c *conn) awaitRoom(ctx context.Context, m *commit) error {
 	s := c.session
+	m.size = int64(min(max(m.bytes(), maxWaiting/maxCommitting), maxWaiting))
+	if c.room.Acquire(ctx, m.size) != nil { // If a later step fails, the room ends with the connection.
+		return errGone
+	}
 	m.retained = time.Now()
 	weight := link.FrameWeight(s.self.Accord().Limits().Schedule)
 	if len(m.data) >= 16<<10 { // It may be full, and then others follow in the same round.
