@@ -2,6 +2,7 @@ package api
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,26 +58,48 @@ func (t *asideTurns) end() {
 	sleep.Wake(t.ended)
 }
 
+// handshakeTurns are the turns of the steps in which connections are opened.
+//
+// While requests are waiting to be read, those get only a quarter of their threads' time. Clients whose answers are late open
+// more connections, and their handshakes would make the answers later still.
+type handshakeTurns struct {
+	asideTurns
+
+	mu       sync.Mutex
+	paid     time.Time     // until when the steps so far have used up their share
+	unbroken time.Duration // how long they have run since the last break
+}
+
+// charge takes note of a step, and returns how long a break must follow it.
+func (t *handshakeTurns) charge(took time.Duration, behind bool) (pause time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if saved := now.Add(-tolerableLag); t.paid.Before(saved) {
+		t.paid = saved
+	}
+	if behind {
+		t.paid = t.paid.Add(4 * took / time.Duration(t.running.Load()))
+	}
+	t.unbroken += took
+	if t.paid.After(now) || t.unbroken >= slice {
+		t.unbroken, pause = 0, max(t.paid.Sub(now), shortestBreak)
+	}
+	return pause
+}
+
 // beginStep waits for the turn of the next step in opening a connection.
 func (s *socket) beginStep() {
 	s.server.handshakes.begin(nil)
 	s.stepBegan = time.Now()
 }
 
-// endStep ends the step, if one has begun. Its turn lasts a little longer, so that the rest of the process can run.
-//
-// While requests are waiting to be read, it lasts four times as long. Clients whose answers are late open more connections,
-// and their handshakes would make the answers later still.
+// endStep ends the step, if one has begun.
 func (s *socket) endStep() {
-	if s.stepBegan.IsZero() {
-		return
+	if turns := &s.server.handshakes; !s.stepBegan.IsZero() {
+		took := min(time.Since(s.stepBegan), slice) // Any more is probably a wait for the processor.
+		sleep.Precisely(turns.charge(took, s.server.readers.lag() > 2*slice))
+		s.stepBegan = time.Time{}
+		turns.end()
 	}
-	took := min(time.Since(s.stepBegan), slice) // Any more is probably a wait for the processor.
-	if s.server.readers.lag() > 2*slice {
-		sleep.Precisely(3 * took)
-	} else if took > longestTurn/2 {
-		takeBreak()
-	}
-	s.stepBegan = time.Time{}
-	s.server.handshakes.end()
 }

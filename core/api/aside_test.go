@@ -48,7 +48,7 @@ func TestHandshakesGetAQuarterOfTheirTimeWhileRequestsWait(t *testing.T) {
 		}
 		s.readers.add(new(conn), true, time.Now().Add(-time.Second))
 		s.readers.open()
-		if n := steps(); n != 250 {
+		if n := steps(); n < 250 || n > 270 {
 			t.Errorf("a server that is behind takes %d", n)
 		}
 	})

@@ -23,7 +23,7 @@ import (
 // Locks are taken in this order: a connection's, the backend's, a call's, a crew's.
 type conn struct {
 	rung, due atomic.Bool // it is in the writers' queue, or in the readers'
-	costly    atomic.Bool // its last turn of reading was long
+	heavy     atomic.Bool // its last turn of reading left work over, or had to do with a large body
 	server    *server
 	http2     *http2Conn // set before its first stream begins, or never
 
@@ -77,6 +77,7 @@ type protocol interface {
 func (c *conn) open() {
 	s, socket := c.server, &c.socket
 	defer socket.endStep()
+	socket.stepBegan = time.Now() // The wait for this goroutine was no work.
 	if socket.proxied && socket.adoptClient() != nil {
 		s.unproxied.Add(1)
 		c.do(c.close)
@@ -208,6 +209,7 @@ func (c *conn) readTurn(since time.Time) {
 		c.close()
 		return
 	}
+	c.heavy.Store(false)
 	kept := c.unread
 	if c.w.in == nil {
 		c.w.in = make([]byte, 0, readSize)
@@ -217,6 +219,9 @@ func (c *conn) readTurn(since time.Time) {
 		c.fill()
 	}
 	c.unfinished = c.protocol.receive()
+	if c.unfinished || c.buffered {
+		c.heavy.Store(true)
+	}
 	if len(c.unread) > 0 {
 		c.unread = append(kept[:0], c.unread...)
 	} else {

@@ -22,6 +22,9 @@ const (
 	// clients are looked at, so that a request wakes no thread.
 	slice = time.Millisecond
 
+	// Even the shortest break lets all else run that has become ready, also by a message from the network.
+	shortestBreak = slice / 50
+
 	// A turn of reading takes no further request once it has lasted longestTurn.
 	longestTurn = slice / 4
 
@@ -102,13 +105,10 @@ func (k *crew) run() {
 	defer scratches.Put(w)
 	for k.work(w) {
 		if k.reads {
-			takeBreak()
+			sleep.Precisely(shortestBreak)
 		}
 	}
 }
-
-// takeBreak lets all else run that has become ready, also by a message from the network.
-func takeBreak() { sleep.Precisely(slice / 50) }
 
 // work gives turns for a slice. If the queues run out first, it returns false, and the caller is no longer a loop.
 func (k *crew) work(w *scratch) (unfinished bool) {
@@ -128,9 +128,6 @@ func (k *crew) work(w *scratch) (unfinished bool) {
 		// A longer turn has probably waited for the processor. On a fake clock turns take no time, and the queues alternate.
 		took := max(min(now.Sub(w.now), 4*slice), 1)
 		w.now = now
-		if k.reads {
-			e.conn.costly.Store(took > longestTurn)
-		}
 		if !first {
 			took = -took
 		}
@@ -225,7 +222,7 @@ type Writers struct{ crew }
 func (ws *Writers) Flush() { ws.start() }
 
 // poll finds the connections that have something to read, until the poller is closed. It is also the first loop that reads.
-// Connections whose last turn was short have the first queue, so that they are not kept behind a flood of costly ones.
+// Connections whose last turn was light have the first queue, so that they are not kept behind a flood of heavy ones.
 func (s *server) poll() {
 	w := new(scratch)
 	var lastFound time.Time
@@ -239,11 +236,11 @@ func (s *server) poll() {
 		w.uploading = false
 		reading = (s.readers.open() || reading) && s.readers.work(w)
 		switch rest := slice - time.Since(now); {
-		case reading || busy && rest < slice/50:
+		case reading || busy && rest < shortestBreak:
 			if s.readers.lag() > tolerableLag { // A starved process uses too little time to be given another thread for that.
 				threads.BeforeLongTask()
 			}
-			takeBreak()
+			sleep.Precisely(shortestBreak)
 		case busy && !w.uploading: // An upload stops when the kernel's buffer is full.
 			sleep.Precisely(rest)
 		case s.poller.Wait():
@@ -262,7 +259,7 @@ func (s *server) watch(c *conn) error {
 // queueRead gets the connection a turn of reading, once the readers have been opened. Any goroutine may call it.
 func (c *conn) queueRead(since time.Time) {
 	if !c.due.Swap(true) {
-		c.server.readers.add(c, !c.costly.Load(), since)
+		c.server.readers.add(c, !c.heavy.Load(), since)
 	}
 }
 

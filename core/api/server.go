@@ -110,8 +110,9 @@ type server struct {
 	stalls  stallClock
 	began   time.Time
 
-	large, huge, handshakes asideTurns
-	connPlaces, callPlaces  places
+	large, huge            asideTurns
+	handshakes             handshakeTurns
+	connPlaces, callPlaces places
 
 	conns     atomic.Int64 // open sockets
 	calls     atomic.Int64 // reservations

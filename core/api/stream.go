@@ -62,11 +62,14 @@ func (st *stream) upload(data []byte, last bool) bool {
 		n := min(len(rest), cap(st.body)-len(st.body))
 		st.body, rest = append(st.body, rest[:n]...), rest[n:]
 	}
+	if max(st.length, len(st.body)) > smallBody {
+		st.conn.heavy.Store(true)
+		st.conn.w.uploading = st.conn.w.uploading || !last
+	}
 	if last {
 		st.uploading, st.deadline = false, time.Time{}
 	} else if len(data) > 0 || st.deadline.IsZero() {
 		st.setDeadline(s.uploadDeadline(st.began, len(st.body)))
-		st.conn.w.uploading = st.conn.w.uploading || max(st.length, len(st.body)) > smallBody
 	}
 	return true
 }

@@ -3,6 +3,7 @@ package sleep
 import (
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,9 +12,21 @@ import (
 // An alarm is a timerfd. Go's runtime waits for it in the network poller, as it does for a socket, so the
 // wait is not rounded to milliseconds.
 type alarm struct {
-	fd    int
-	file  *os.File // its finalizer closes fd once the pool has dropped the alarm
-	count [8]byte
+	file syscall.RawConn // its finalizer closes the descriptor once the pool has dropped the alarm
+	step func(uintptr) bool
+	wait time.Duration // for which it has yet to be set, or 0
+	err  error
+}
+
+// set is called before the wait, and after it. It never asks whether the alarm has gone off already, so that even the
+// shortest sleep goes through the poller. Setting the alarm again clears it, so it is never read.
+func (a *alarm) set(fd uintptr) (done bool) {
+	if a.wait == 0 {
+		return true
+	}
+	a.err = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(a.wait))}, nil)
+	a.wait = 0
+	return a.err != nil
 }
 
 var alarms sync.Pool
@@ -35,14 +48,14 @@ func withKernelTimer(d time.Duration) bool {
 		if err != nil {
 			return false
 		}
-		a = &alarm{fd: fd, file: os.NewFile(uintptr(fd), "alarm")}
+		a = new(alarm)
+		a.file, _ = os.NewFile(uintptr(fd), "alarm").SyscallConn() // fails only for a nil file
+		a.step = a.set
 	}
-	err := unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
-	if err == nil {
-		_, err = a.file.Read(a.count[:])
+	a.wait = d
+	if a.file.Read(a.step) != nil || a.err != nil {
+		return false
 	}
-	if err == nil {
-		alarms.Put(a)
-	}
-	return err == nil
+	alarms.Put(a)
+	return true
 }
