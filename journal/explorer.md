@@ -88,3 +88,16 @@ The explorer found none of the bugs by which [the deadline ran while honest vaul
 Runs with even seeds now have three more, which may last for several deadlines: staggered starts, disks that fail reads, and a stall during a burst of requests, after which hundreds of answers end in one frame.
 
 Twelve seeds passed with them. With a planted vault that takes any failed read for a loss, two seeds of eight had missed reveals, and a third a false alarm.
+
+## Bookmarks, leases, room and patience
+
+Each of those has a test of its own, in which the storm meets a state that it would not reach by itself.
+
+| Test | The state | What it adds to the usual checks |
+|---|---|---|
+| `TestNoRestoreLosesWhatALateReplicaRemembers` | A majority of the replicas goes back, with any offices, checkers and taps. The other replicas return late | No replica stops for good, and no record is called lost |
+| `TestNoFaultSpoilsATrueLeaseOrRenewsAStolenOne` | One replica's clock is far off, and taps' keys are replaced | A user's package accepts the leases of each true answer, and a thief gets no majority's |
+| `TestNoGreedyClientCostsARevealWhileRoomIsShort` | Small vaults or nearly full replicas, and clients that send long prompts or give them up | |
+| `TestNoFaultStretchesThePatienceOrLosesAVerdictBeyondIt` | The office or a checker stays away beyond the patience | Service has ended by then |
+
+The first found [a wrong answer](bugs/late-fourth-replica-ends-the-accord.md) with its first seed.

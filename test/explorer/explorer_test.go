@@ -34,14 +34,14 @@ var (
 const fewSeeds, manySeeds = "1-2", "1-100"
 
 // totals is what all the runs did.
-var totals struct{ runs, faults, lies, actions, exchanges, whole, challenges, reserves atomic.Int64 }
+var totals struct{ runs, faults, lies, actions, exchanges, whole, challenges, reserves, rationed atomic.Int64 }
 
 func TestMain(m *testing.M) {
 	status := m.Run()
 	fmt.Printf("explorer: %d runs, %d faults, %d lies, %d administrator's actions, "+
-		"%d exchanges (%d whole), %d challenges, %d reserves\n",
+		"%d exchanges (%d whole), %d challenges, %d reserves, %d greedy requests refused\n",
 		totals.runs.Load(), totals.faults.Load(), totals.lies.Load(), totals.actions.Load(), totals.exchanges.Load(),
-		totals.whole.Load(), totals.challenges.Load(), totals.reserves.Load())
+		totals.whole.Load(), totals.challenges.Load(), totals.reserves.Load(), totals.rationed.Load())
 	os.Exit(status)
 }
 
@@ -159,9 +159,14 @@ func (r *run) weather(rng *rand.Rand, seed uint64, tasks []func(*action)) {
 		tasks = slices.Concat(tasks, slices.Repeat([]func(*action){(*action).loseOffice}, 8))
 	}
 	r.rage(rng, tasks)
-	for _, check := range []func(){r.checkRecovery, stopOrdering, r.checkCalm, stopLoad, stopWatching, r.checkEnding} {
+	r.check(r.checkRecovery, stopOrdering, r.checkCalm, stopLoad, stopWatching, r.checkEnding)
+}
+
+// check runs some steps in order, until there is a violation.
+func (r *run) check(steps ...func()) {
+	for _, step := range steps {
 		if r.healthy.Err() == nil {
-			check()
+			step()
 		}
 	}
 }
