@@ -3,6 +3,7 @@ package evidence
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -19,12 +20,18 @@ func VerifyReleaseIn(r *wire.Release, a *wire.Accord, epoch uint64) error {
 	return r.Verify(a)
 }
 
+// anyReceipt matches the start of a receipt of any format.
+var anyReceipt = regexp.MustCompile(`^ts[1-9]\.`)
+
 // ParseReceipt decodes a receipt, which it does not verify.
 func ParseReceipt(text string) (*wire.Receipt, error) {
 	if strings.HasPrefix(text, "ts1.") {
 		return nil, fmt.Errorf("%w: a receipt of format version 1, which only a release of that version can check", canon.ErrMalformed)
 	}
 	rest, ok := strings.CutPrefix(text, wire.ReceiptPrefix)
+	if !ok && anyReceipt.MatchString(text) {
+		return nil, fmt.Errorf("%w: a receipt of a later format than this release reads, so upgrade it", canon.ErrMalformed)
+	}
 	data, err := wire.ReceiptEncoding.DecodeString(rest)
 	if !ok || err != nil || wire.ReceiptEncoding.EncodedLen(len(data)) != len(rest) {
 		return nil, fmt.Errorf("%w: not a receipt", canon.ErrMalformed)

@@ -47,15 +47,46 @@ These runs had three cores, on a machine whose load average was 130 to 260.
 | 99687 and three new seeds, with the folders in memory | 3,734 to 4,243 | 0 | 86 to 95 s |
 
 **The two runs that failed.** In each, no majority of replicas answered for seconds on end, while no replica was restarting. Each time, the gateways of an unrelated cluster on that machine lost their vaults within a second of our first refusal.
-Around the second, the kernel counted some task as stalled on the disk for 44% of a minute. So we take both for stalls of the shared disk. We have not proved it: no probe ran then.
-Both also began two to four seconds after a tap's restart, and we have not ruled out that this makes a slow disk worse. The same orders passed beside a probe, whose worst sync took 0.72 s.
+Around the second, the kernel counted some task as stalled on the disk for 44% of a minute. Both also began two to four seconds after a tap's restart, so we suspected that the fence of its lane made a slow disk worse. It does not.
+
+We put such a cluster on a disk that could be stalled at will, by freezing the file system under its loop device. These are the failed requests, of 50 a second:
+
+| Stall | With no restart | 1 to 3 s after a tap's |
+|---|---|---|
+| 0.7 s | 0 | 0 and 0 |
+| 1.1 s | 5 | 5 and 7 |
+| 2 s | 88 | 92 and 75 |
+| 5 s | 224 | 241 and 248 |
+| 15 s | 745 | 763 |
+
+Requests fail from the stall's start to its end, and no longer. So the two runs match stalls of about 1.5 and 17 s. A second guess was that a fence makes commits wait for the file system's own journal. With every sync, rename and deletion of the replicas' facts and folders delayed by 3 s, and a tap restarted, none failed in five trials.
+
+No node can commit while every node's disk stands still, and real parties share no disk. We found nothing in the product to mend. The logs of those two runs were gone by then, so their cause is still inferred. The test now times syncs beside the nodes' folders, and prints the longest.
 
 The test does catch a mistake. With the new form of vote used at level 1, a replica that was rolled back never became ready.
 
 On the fake clock, the level also rose across each of 42 faults of one node, and in five of six runs of the explorer. Those five failed at first, since the independent verifier rightly refused the form of vote that only the tag has. Under the tag it now reads that form.
 
+## Two raises, and the tap level
+
+A test with three releases, of levels 1, 1 and 2, and 2 and 3, showed four faults that two releases could not.
+
+| Fault | Mended by |
+|---|---|
+| The third release ran while level 2 was signed and not yet in force | At its start a node asks the ledger for the oldest epoch that is not closed, and refuses if it does not speak that epoch's level. With no answer it goes on, since it may be needed for one |
+| It refused any `accord.toml` that still had level 1, and so every old bundle, and every node with an empty folder | Readers refuse only later levels than their own. A node first fetches the amendments |
+| The operator could never raise `tap_level` by itself: the replicas' bits said only who speaks the next `level` | A second bit for each node |
+| A lagging tap, and the Go package, held later terms to today's limits and roles | They leave the audit's rules to the nodes that speak that level |
+
+A mark in the folder could have replaced the question to the ledger. We did not build it, since it says nothing to a node with an empty folder, and would refuse an old backup for ever.
+
+## The packages from before levels
+
+The Go package of the release before 0.2.0 refuses a key that it does not know. An upgrade adds none, and level 1 is encoded as no key. We checked that package against an upgraded cluster, with and without accelerators, before and after an amendment, and against a new one.
+
+It fails once the parties set `patience`, `[policy.fields]` or `engine_percent`, and a new accord with accelerators needs the last. Two designs would avoid that, and neither was built. The new terms could be hidden in the spare bits of old ones, which every later reader would then have to undo for ever. Or the console could withhold those amendments from that package, which would also hide a stolen key's replacement.
+
 ## Left open
 
-- A build that speaks levels 2 and 3 checks only the accord's last terms. If it is installed after level 2 was signed and before that is in force, nothing refuses it. No such build exists yet.
 - A new accord whose *first* terms have a later level's keys cannot be read by an earlier tap, since `accord.toml` refuses unknown keys. Amendments can.
-- The tap level has never been raised on a running cluster. Only its rules are tested.
+- No format of a tap's has yet changed behind a tap level. The test raises only the number.

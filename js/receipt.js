@@ -29,6 +29,7 @@ const readRelease = (r) => r.span(() => r.statement(readReleaseBody));
 /** Decodes a receipt, which it does not verify. */
 export function parseReceipt(text) {
   expect(!text.startsWith("ts1."), "a receipt of format version 1, which only a release of that version can check");
+  expect(!/^ts[3-9]\./.test(text), "a receipt of a later format than this release reads, so upgrade it");
   expect(text.startsWith("ts2."), "not a receipt");
   const bytes = fromBase64url(text.slice("ts2.".length));
   const legacy = bytes[0] !== 0; // of protocol 3 or earlier

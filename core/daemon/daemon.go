@@ -91,7 +91,7 @@ func (f Flags) Open(identify func(config.Secrets, *wire.Accord) (wire.Node, erro
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Key, err)
 	}
-	if err := a.Own().CheckSpokenBy(build.This, n.Role); err != nil {
+	if err := a.Own().CheckReadBy(build.This, n.Role); err != nil {
 		return nil, err
 	}
 	if n.Role != wire.Replayer { // which has its checker's entry

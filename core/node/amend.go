@@ -41,7 +41,7 @@ func (s *Self) SetAccord(a *wire.Accord) {
 		s.supersede(fmt.Errorf("an amendment changed the key or address of %s; start it again as the accord now says", s.Name))
 	}
 	was, is := s.Accord().Own(), a.Own()
-	err := is.CheckSpokenBy(build.This, before.Role) // If not, it would misread what the others are about to say.
+	err := is.CheckReadBy(build.This, before.Role) // If not, it would misread what the others are about to say.
 	if s.BeforeRaise != nil && (is.Level > was.Level || is.TapLevel > was.TapLevel) {
 		err = cmp.Or(err, s.BeforeRaise(is))
 	}

@@ -32,7 +32,7 @@ type Status struct {
 	Amendments uint64 // the number of amendments
 	Released   uint64 // see [wire.Progress]
 
-	Upgraded uint64 // has a bit for each replica, checker and office that could follow the next level: see package ledger
+	Upgraded uint64 // says which replicas, checkers and offices could follow the next levels: see package ledger
 }
 
 // Progress returns the part of the status on which retirements depend.

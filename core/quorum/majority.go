@@ -135,19 +135,20 @@ func Twice(ctx context.Context, replicas []string, write func(ctx context.Contex
 	return nil, unavailable(ctx, errs)
 }
 
-// AgreedStatus returns the Sealed, Published and Released that two of a majority of the replicas report.
+// AgreedStatus returns the Sealed, Published, Frozen and Released that two of a majority of the replicas report.
 func (c *Client) AgreedStatus(ctx context.Context) (Status, error) {
 	all, err := FromMajority(ctx, c, func(ctx context.Context, r *Client) (Status, error) { return r.Status(ctx) })
 	if err != nil {
 		return Status{}, err
 	}
-	var sealed, published, released []uint64
+	var sealed, published, frozen, released []uint64
 	for _, s := range all {
 		sealed, published = append(sealed, s.Sealed), append(published, s.Published)
-		released = append(released, s.Released)
+		frozen, released = append(frozen, s.Frozen), append(released, s.Released)
 	}
 	return Status{
-		Sealed: wire.Seconded(sealed), Published: wire.Seconded(published), Released: wire.Seconded(released),
+		Sealed: wire.Seconded(sealed), Published: wire.Seconded(published),
+		Frozen: wire.Seconded(frozen), Released: wire.Seconded(released),
 	}, nil
 }
 

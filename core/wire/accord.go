@@ -149,7 +149,7 @@ type Terms struct {
 	Models []Model `toml:"model"`
 	Nodes  []Node  `toml:"node"`
 
-	unknown map[string]int64 // the optional keys of a later level than this build's
+	unknown map[string]int64 // the optional keys of a later level than this build's; nil unless the terms are of one
 }
 
 func (t *Terms) Code(c *canon.Coder) {
@@ -228,6 +228,7 @@ func (a *Accord) check(nodesAreChecked bool) error {
 		}
 	}
 	t, p := &a.terms, &a.terms.Policy
+	audit := func(ok bool, format string, args ...any) { want(ok || t.areLater(), format, args...) }
 	const label = "up to 255 bytes of UTF-8, with no control or direction characters"
 	want(t.Name != "" && canon.IsLabel(t.Name), "the accord needs a name of %s, not %q", label, t.Name)
 	want(t.Operator != Key{} && t.OpeningKey != Key{} && t.DrawKey != Key{} && t.CheckersDrawKey != Key{}, "the accord needs the operator's key, the opening key and both draw keys")
@@ -239,17 +240,19 @@ func (a *Accord) check(nodesAreChecked bool) error {
 	want(p.GiveUp.Duration >= 0 && p.KeepFailed.Duration >= 0, "give_up and keep_failed must not be negative")
 	want(p.Patience.Duration >= 0, "patience must not be negative")
 	want(p.BudgetWindow.Duration >= 0 && p.CrashBudget >= 0, "budget_window and crash_budget must not be negative")
-	want(min(p.Hold, p.FollowUps) >= 0 && max(p.Hold, p.FollowUps) <= 1000, "hold and follow_ups must be 0 to 1000")
-	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
-	want((p.VolumeRequests > 0) == (p.VolumeBytes > 0), "declare both volume_requests and volume_bytes, or neither")
-	want(!p.DeclaresVolume() || p.Samples <= p.MaxSamples && p.MaxSamples <= 1<<20, "with a volume, max_samples must be from samples to %d", 1<<20)
-	want(p.VolumeSamples == 0 || p.DeclaresVolume() && 2 <= p.VolumeSamples && p.VolumeSamples <= 1<<20 &&
+	audit(min(p.Hold, p.FollowUps) >= 0 && max(p.Hold, p.FollowUps) <= 1000, "hold and follow_ups must be 0 to 1000")
+	audit(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
+	audit((p.VolumeRequests > 0) == (p.VolumeBytes > 0), "declare both volume_requests and volume_bytes, or neither")
+	audit(!p.DeclaresVolume() || p.Samples <= p.MaxSamples && p.MaxSamples <= 1<<20, "with a volume, max_samples must be from samples to %d", 1<<20)
+	audit(p.VolumeSamples == 0 || p.DeclaresVolume() && 2 <= p.VolumeSamples && p.VolumeSamples <= 1<<20 &&
 		p.VolumeSamples%2 == 0, "volume_samples needs a volume, and must be an even number from 2 to %d", 1<<20)
-	want(0 <= p.Headroom && p.Headroom <= maxSampleMultiple, "headroom must be from 1 to %d", maxSampleMultiple)
+	audit(0 <= p.Headroom && p.Headroom <= maxSampleMultiple, "headroom must be from 1 to %d", maxSampleMultiple)
 	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
 	want(p.MaxTokens > 0 && p.MaxTokens <= MaxTokens, "max_tokens must be from 1 to %d", MaxTokens)
-	errs = append(errs, p.Compute.check(p), p.Fields.check())
-	errs = append(errs, a.checkModels(), a.checkRacks())
+	errs = append(errs, p.Fields.check(), a.checkModels())
+	if !t.areLater() {
+		errs = append(errs, p.Compute.check(p), a.checkRacks())
+	}
 	if nodesAreChecked {
 		return errors.Join(errs...)
 	}
@@ -261,13 +264,13 @@ func (a *Accord) check(nodesAreChecked bool) error {
 	}
 	for _, n := range t.Nodes {
 		want(validName.MatchString(n.Name), "node name %q must be lower-case letters, digits, dots and dashes", n.Name)
-		want(slices.Contains(Roles, n.Role), "%s has the unknown role %q", n.Name, n.Role)
+		audit(slices.Contains(Roles, n.Role), "%s has the unknown role %q", n.Name, n.Role)
 		want(roles[n.Name] == "", "%s is named twice", n.Name)
 		want(n.Key != Key{}, "%s has no key", n.Name)
 		want(owners[n.Key] == "", "%s has the same key as %s", n.Name, owners[n.Key])
 		want(validText.MatchString(n.Addr) && validText.MatchString(n.Public), "%s has an address that is not ASCII", n.Name)
 		want(canon.IsLabel(n.Party), "the party of %s must be %s, not %q", n.Name, label, n.Party)
-		want(n.Addr != "" || n.Role == Office, "%s needs an addr", n.Name)
+		audit(n.Addr != "" || n.Role == Office, "%s needs an addr", n.Name)
 		want(n.Role != Tap || n.Public != "" && len(n.Gateways) > 0, "%s needs a public URL and a gateway", n.Name)
 		if n.Addr != "" {
 			want(validAddr.MatchString(n.Addr), "the addr of %s should be like host:port, not %q", n.Name, n.Addr)
@@ -288,8 +291,8 @@ func (a *Accord) check(nodesAreChecked bool) error {
 	}
 	want(count[Replica] >= 3 && count[Replica] <= 6, "there must be from 3 to 6 replicas, not %d", count[Replica])
 	want(count[Checker] == Checkers, "there must be %d checkers, not %d", Checkers, count[Checker])
-	want(count[Office] >= 1 && count[Office] <= 4, "there must be from 1 to 4 offices, not %d", count[Office])
-	want(count[Tap] <= MaxTaps, "there may be at most %d taps, or their lanes might not fit in a seal", MaxTaps)
+	audit(count[Office] >= 1 && count[Office] <= 4, "there must be from 1 to 4 offices, not %d", count[Office])
+	audit(count[Tap] <= MaxTaps, "there may be at most %d taps, or their lanes might not fit in a seal", MaxTaps)
 	want(count[Tap] > 0 && count[Vault] > 0, "there must be a tap and a vault")
 	return errors.Join(errs...)
 }

@@ -216,7 +216,7 @@ func (a *Accord) withEdits(t Terms, e *edits) (*Accord, error) {
 	if len(a.Displaced(next.terms, Replica)) > 1 {
 		return nil, errors.New("an amendment may replace only one replica's key or host, so that the others hold its data and vouch for it: make an amendment for each")
 	}
-	if err := checkVaultChange(a.Own().Names(Vault), next.Own().Names(Vault)); err != nil {
+	if err := checkVaultChange(a.Own().Names(Vault), next.Own().Names(Vault)); err != nil && !t.areLater() {
 		return nil, err
 	}
 	return next, nil

@@ -42,3 +42,11 @@ func (v *Version) CheckSpokenBy(b build.Info, role Role) error {
 	}
 	return nil
 }
+
+// CheckReadBy is like [Version.CheckSpokenBy], but lets earlier levels pass. A build reads all that those have stored, and its
+// copy of the accord may merely lack the amendments that raised them.
+func (v *Version) CheckReadBy(b build.Info, role Role) error {
+	raised := *v
+	raised.Level, raised.TapLevel = max(v.Level, b.Levels[0]), max(v.TapLevel, b.TapLevels[0])
+	return raised.CheckSpokenBy(b, role)
+}

@@ -89,8 +89,12 @@ func (t *Terms) codeOptional(c *canon.Coder) {
 	t.Level, t.TapLevel = build.Level(max(raised, 0)+1), build.Level(max(tapRaised, 0)+1)
 	c.Require(min(t.Level, t.TapLevel) > 0, "a level is too high")
 	*t = t.withLevels()
-	if len(unknown) > 0 {
+	if t.Level > build.Newest {
 		t.unknown = unknown
-		c.Require(t.Level > build.Newest, "a policy's keys are unknown")
 	}
+	c.Require(len(unknown) == 0 || t.areLater(), "a policy's keys are unknown")
 }
+
+// areLater reports whether the terms were decoded, and are of a later level than this build's. Only taps and clients work
+// under such terms. They leave the audit's rules to the nodes that speak that level, which may have widened them.
+func (t *Terms) areLater() bool { return t.unknown != nil }

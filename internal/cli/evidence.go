@@ -122,7 +122,7 @@ func (c verifyCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := a.Own().CheckSpokenBy(build.This, wire.Office); err != nil { // Sound evidence might look unsound.
+	if err := a.Own().CheckReadBy(build.This, wire.Office); err != nil { // Sound evidence might look unsound.
 		return err
 	}
 	if start, _ := in.Peek(len(recount.DossierHeader)); string(start) == recount.DossierHeader {

@@ -37,10 +37,10 @@ func (f ClientFlags) keepToLevel(self *node.Self) error {
 		return nil
 	}
 	self.BeforeRaise = func(terms *wire.Version) error {
-		daemon.Exit("tapseal", terms.CheckSpokenBy(build.This, wire.Office))
+		daemon.Exit("tapseal", terms.CheckReadBy(build.This, wire.Office))
 		return nil
 	}
-	return self.Accord().Own().CheckSpokenBy(build.This, wire.Office)
+	return self.Accord().Own().CheckReadBy(build.This, wire.Office)
 }
 
 // Reader returns a reader that counts verdicts from the checkers' signed votes, and so does not rely on a

@@ -70,7 +70,7 @@ func (f lossFlags) accord() (*wire.Accord, error) {
 }
 
 func (f lossFlags) identify(a *wire.Accord, name string) (*node.Self, error) {
-	if err := a.Own().CheckSpokenBy(build.This, wire.Office); err != nil {
+	if err := a.Own().CheckReadBy(build.This, wire.Office); err != nil {
 		return nil, err
 	}
 	return process.Identify(a, site.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))

@@ -89,7 +89,7 @@ func printBuilds(a *wire.Accord, builds map[string]*build.Info) {
 	for _, name := range slices.Sorted(maps.Keys(builds)) {
 		runBy[builds[name].String()] = append(runBy[builds[name].String()], name)
 	}
-	fmt.Printf("The accord has level %d.\n", a.Own().Level)
+	fmt.Printf("The accord has level %d and tap_level %d.\n", a.Own().Level, a.Own().TapLevel)
 	for _, b := range slices.Sorted(maps.Keys(runBy)) {
 		who := strings.Join(runBy[b], ", ")
 		if len(runBy) == 1 {

@@ -94,7 +94,7 @@ func CheckCanFollow(ctx context.Context, outside, inside *node.Self, t wire.Term
 		case b != nil:
 		case n.Role != wire.Office && identityFor(outside, inside, n) != nil || n.Role == wire.Tap:
 			reasons[i] = name + " does not answer"
-		case !ledger.HeardReadyForNextLevel(ctx, self, name):
+		case !ledger.HeardReadyFor(ctx, self, name, is):
 			reasons[i] = fmt.Sprintf("%s (call %s) runs an earlier release, or is down", name, partiesOf(a, []string{name}))
 		}
 	})

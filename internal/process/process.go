@@ -37,7 +37,12 @@ var Stores = map[wire.Role]string{wire.Replica: "lanes", wire.Vault: "shards"}
 // Run runs a role as the node that the flags name, and follows amendments meanwhile: see [daemon.Following].
 func (f Flags) Run(ctx context.Context, role daemon.Role) error {
 	given, _ := os.ReadFile(f.Accord) // RunAlone reports an error.
-	err := f.RunAlone(ctx, daemon.Tuned(daemon.Following(ledger.Follow, role)))
+	err := f.RunAlone(ctx, func(ctx context.Context, self *node.Self) error {
+		if err := ledger.CheckNotTooNew(ctx, self); err != nil {
+			return err
+		}
+		return daemon.Tuned(daemon.Following(ledger.Follow, role))(ctx, self)
+	})
 	if !f.IdleIfRetired || !errors.Is(err, node.ErrRetired) {
 		return err
 	}

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import re
 
 from ._accord import Accord
 from ._roster import Site
@@ -15,6 +16,7 @@ class Receipt:
 
     def __init__(self, text: str):
         expect(not text.startswith("ts1."), "a receipt of format version 1, which only a release of that version can check")
+        expect(not re.match(r"ts[3-9]\.", text), "a receipt of a later format than this release reads, so upgrade it")
         data = base64.urlsafe_b64decode(text[len("ts2.") :] + "==")
         expect(text == "ts2." + base64.urlsafe_b64encode(data).decode().rstrip("="), "not a receipt")
         r = Reader(data)

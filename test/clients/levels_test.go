@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -19,8 +20,9 @@ func TestPackagesPassOverWhatLaterLevelsAdd(t *testing.T) {
 	for number := range uint64(3) {
 		terms := *a.Latest()
 		terms.Level++
-		if number == 0 { // Each of these levels has a term that no package knows.
-			terms.Policy.Headroom = 2
+		if number == 0 { // Each of these levels has a term and a role that no package knows, and a number beyond today's limit.
+			terms.Policy.Headroom, terms.Policy.Hold = 2, 5000
+			terms.Nodes = append(slices.Clone(terms.Nodes), wire.Node{Name: "archivist-0", Role: "archivist", Key: wire.Key{1}})
 			data := bytes.Replace(canon.Encode(terms.Code), []byte("headroom"), []byte("headrest"), 1)
 			terms = wire.Terms{}
 			check(t, canon.Decode(data, terms.Code))

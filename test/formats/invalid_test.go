@@ -70,6 +70,7 @@ func (e *epoch) invalidReceipts(t *testing.T) (vectors []object) {
 	genuine := changed(func(*wire.Receipt) {})
 	for _, v := range []struct{ why, fails, receipt string }{
 		{"version 1", "format version 1", "ts1." + genuine[len("ts2."):]},
+		{"a later version", "a later format", "ts3." + genuine[len("ts2."):]},
 		{"trailing bytes", "trailing bytes", genuine + "AAAA"},
 		{"an ending that only a tap records", "unknown code", changed(func(r *wire.Receipt) { r.Finish = wire.ClientGone })},
 		{"another ending", notCovered, changed(func(r *wire.Receipt) { r.Finish = wire.Length })},

@@ -41,6 +41,8 @@ type upgrading struct {
 	this, next string            // the two programs
 	runs       map[string]string // the program of each node that has been restarted
 	failpoints string
+
+	firstAccord string // a copy of accord.toml, with no amendment
 }
 
 // start runs a cluster on the first of two programs.
@@ -48,13 +50,15 @@ func start(t *testing.T, this, next string, flags ...string) *upgrading {
 	c := &upgrading{Cluster: harness.New(t), t: t, this: this, next: next, runs: map[string]string{}, failpoints: t.TempDir()}
 	c.Program = this
 	c.Up(append(flags, "--taps=2", "--node-flag=tap=--linger=1s")...)
+	c.firstAccord = site.Dir(c.desk()).Accord()
 	return c
 }
 
 // nextLevel builds this source with the tag nextlevel.
-func nextLevel(t *testing.T) string {
+func nextLevel(t *testing.T, flags ...string) string {
 	program := filepath.Join(t.TempDir(), "tapseal")
-	out, err := exec.Command("go", "build", "-C", checkout.Path("."), "-tags=nextlevel,faults", "-o", program, "./cmd/tapseal").CombinedOutput()
+	args := slices.Concat([]string{"build", "-C", checkout.Path("."), "-tags=nextlevel,faults", "-o", program}, flags)
+	out, err := exec.Command("go", append(args, "./cmd/tapseal")...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -104,14 +108,27 @@ func (c *upgrading) desk(keys ...string) string {
 
 // propose has the operator, with only its own keys and the later release, ask for that release's own level. It returns the proposal's file.
 func (c *upgrading) propose(flags ...string) (string, harness.Result) {
+	return c.proposeTerm(c.ownLevel(), flags...)
+}
+
+// ownLevel returns the later release's own level, as a line of the terms.
+func (c *upgrading) ownLevel() string {
+	return fmt.Sprint("level = ", slices.Max(c.buildOf(c.next).Levels))
+}
+
+// proposeTerm is like propose, for a line that sets level or tap_level.
+func (c *upgrading) proposeTerm(line string, flags ...string) (string, harness.Result) {
 	desk := c.desk("operator", "gateway-0")
 	terms, proposal := filepath.Join(desk, "terms.toml"), filepath.Join(desk, "proposal")
 	if got := harness.RunProgram(c.t, c.next, "accord", "terms", "--dir", desk, "--out", terms); got.Exit != 0 {
 		c.t.Fatalf("%+v", got)
 	}
-	raised := fmt.Append(nil, "level = ", slices.Max(c.buildOf(c.next).Levels))
-	must(0, os.WriteFile(terms, regexp.MustCompile(`(?m)^level = \d+$`).ReplaceAll(must(os.ReadFile(terms)), raised), 0o600))
-	return proposal, harness.RunProgram(c.t, c.next, append([]string{"accord", "propose", "--dir", desk, terms, "--in=6s", "--out", proposal}, flags...)...)
+	rest := regexp.MustCompile(`(?m)^`+strings.Fields(line)[0]+` = \d+$`).ReplaceAll(must(os.ReadFile(terms)), nil)
+	must(0, os.WriteFile(terms, append([]byte(line+"\n"), rest...), 0o600))
+	if !slices.ContainsFunc(flags, func(f string) bool { return strings.HasPrefix(f, "--in=") }) {
+		flags = append(flags, "--in=6s")
+	}
+	return proposal, harness.RunProgram(c.t, c.next, append([]string{"accord", "propose", "--dir", desk, terms, "--out", proposal}, flags...)...)
 }
 
 // enact has the office sign a proposal, with only its own key.
@@ -198,6 +215,8 @@ func (c *upgrading) startLoad() (stop func() []harness.Answer) {
 			}
 		}
 	})
+	var longestSync time.Duration
+	running.Go(func() { longestSync = c.timeSyncs(ctx) })
 
 	var mu sync.Mutex
 	var whole []harness.Answer
@@ -231,9 +250,24 @@ func (c *upgrading) startLoad() (stop func() []harness.Answer) {
 	return func() []harness.Answer {
 		cancel()
 		running.Wait()
+		c.t.Logf("the longest sync of a file beside the nodes' folders took %v", longestSync)
 		if len(failures) > 0 {
 			c.t.Errorf("%d of %d requests failed, the first %s", len(failures), len(failures)+len(whole), failures[0])
 		}
 		return whole
 	}
+}
+
+// timeSyncs writes to the nodes' disk until ctx ends, and returns its longest sync. All the nodes share that disk, so a
+// stall of over a second fails requests whatever they do. This tells such a run from a fault of theirs.
+func (c *upgrading) timeSyncs(ctx context.Context) (longest time.Duration) {
+	file := must(os.Create(filepath.Join(c.Dir, "probe")))
+	defer file.Close()
+	for sleep.For(ctx, 50*time.Millisecond) {
+		began := time.Now()
+		must(file.WriteString("."))
+		must(0, file.Sync())
+		longest = max(longest, time.Since(began))
+	}
+	return longest
 }

@@ -119,8 +119,11 @@ func (c *upgrading) stage(random *rand.Rand, what, program string, except ...str
 }
 
 // raise has the parties agree on the later release's level, and use its commands from then on.
-func (c *upgrading) raise() {
-	proposal, got := c.propose()
+func (c *upgrading) raise() { c.raiseTerm(c.ownLevel()) }
+
+// raiseTerm is like raise, for a line that sets level or tap_level.
+func (c *upgrading) raiseTerm(line string, flags ...string) {
+	proposal, got := c.proposeTerm(line, flags...)
 	if got.Exit == 0 {
 		got = c.enact(proposal)
 	}
@@ -142,8 +145,14 @@ func (c *upgrading) wantNoHarm(answers []harness.Answer) {
 	if coverage := c.Standing().Claims.Coverage; coverage.State != "holds" {
 		c.t.Errorf("coverage is %s: %s", coverage.State, coverage.Because)
 	}
-	c.Program = c.this
-	c.WantSealed(answers...)
+	got := harness.RunProgram(c.t, c.this, "receipt", "verify", "--json", "--console", c.Console, "--accord", c.firstAccord, c.History(answers...))
+	if sealed := strings.Count(got.Stdout, `"status":"sealed"`); got.Exit != 0 || sealed != len(answers) {
+		c.t.Errorf("through the console, %d of %d receipts are sealed: %s", sealed, len(answers), got.Stderr)
+	}
+	if slices.ContainsFunc(c.buildOf(c.this).Levels, c.buildOf(c.next).Levels.Has) { // It can still call the replicas.
+		c.Program = c.this
+		c.WantSealed(answers...)
+	}
 	c.Program = c.next
 }
 
