@@ -62,6 +62,9 @@ func (a *Accord) Receipt(receipt, endpoint string, request, response []byte) (Re
 	if strings.HasPrefix(receipt, "ts1.") {
 		return Receipt{}, errors.New("a receipt of format version 1")
 	}
+	if len(receipt) > 3 && receipt[:2] == "ts" && '3' <= receipt[2] && receipt[2] <= '9' && receipt[3] == '.' {
+		return Receipt{}, errors.New("a receipt of a later format")
+	}
 	encoded, ok := strings.CutPrefix(receipt, "ts2.")
 	data, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
 	if !ok || err != nil || strings.ContainsAny(encoded, "\r\n") {
