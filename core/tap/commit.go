@@ -90,13 +90,13 @@ func (m *commit) recycle() {
 	commits.Put(m)
 }
 
-// bytes returns about how much memory m holds.
+// bytes returns about how much memory m's frame holds, or else its clients' bytes, if those are more.
 func (m *commit) bytes() int {
-	n := len(m.data) + len(m.pieces)*pieceSize
+	encoded := 0
 	for i := range m.pieces {
-		n += m.pieces[i].part.Size()
+		encoded += m.pieces[i].part.Size()
 	}
-	return n
+	return max(len(m.data), encoded) + len(m.pieces)*pieceSize
 }
 
 // prepare checks, encodes and hashes a frame, and makes its record. No client, counter or quota shows that it has done so,

@@ -23,7 +23,7 @@ import (
 const (
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection, besides those in slices
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
-	maxWaiting    = 64 << 20 // and the bytes that they hold
+	maxWaiting    = 64 << 20 // and the bytes of their text, and again of its encoding
 	pieceSize     = 400      // about what each piece adds to those, besides its text and its encoding
 )
 
