@@ -38,7 +38,7 @@ HAProxy has one status that means "no new clients", which is 404. So `/health/ha
 
 A closed port looks like a frozen tap too. So while that path is polled, even `--balanced` closes the port only for a late request under another name.
 
-The price is that a tap which cannot finish a handshake within a second, three times running, loses its open answers.
+The price is that a tap which cannot finish a handshake within a second, [five times running](bugs/haproxy-cuts-a-stalled-tap.md), loses its open answers.
 
 ## The PROXY protocol
 

@@ -68,3 +68,20 @@ func TestAFloodOfConnectionsDoesNotMakeHAProxyCutAnswers(t *testing.T) {
 		balancer.WantWhole(t, stop(), time.Time{})
 	})
 }
+
+// A tap keeps its lane through such a stall, and so its streams.
+func TestHAProxyCutsNoStreamOfATapThatStallsForUnderFiveSeconds(t *testing.T) {
+	eachAtOnce(t, []setUp{haproxy}, func(t *testing.T, c *harness.Cluster, url string) {
+		stop := balancer.StartClients(t, c, url, 16, 20*time.Second)
+		time.Sleep(2 * time.Second)
+		results := make(chan []balancer.Result)
+		go func() { results <- stop() }() // Their open requests go on.
+		for _, stall := range []time.Duration{4500 * time.Millisecond, 3800 * time.Millisecond, 3800 * time.Millisecond} {
+			c.Pause("tap-0", "tap-1")
+			time.Sleep(stall)
+			c.Resume("tap-0", "tap-1")
+			time.Sleep(time.Second / 2)
+		}
+		balancer.WantWhole(t, <-results, time.Time{})
+	})
+}
