@@ -3,12 +3,16 @@
 package explorer
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -18,6 +22,13 @@ var vaultFaults = []func(*action){(*action).staggerStarts, (*action).failReads, 
 // troubleVaults injects those faults, one after another, if the run has random numbers for that. They are its own, so that a seed's
 // other choices do not depend on it.
 func (r *run) troubleVaults() {
+	for _, name := range r.Names("vault") { // From their next start they write over old files, as only busy vaults would.
+		r.Wrap(name, func(daemon.Role) daemon.Role {
+			return func(ctx context.Context, self *node.Self) error {
+				return vault.Run(ctx, self, vault.Options{ReuseSmallFiles: true})
+			}
+		})
+	}
 	rng := r.vaultTrouble
 	for rng != nil && sleep.For(r.storm, around(rng, time.Second)) {
 		a := &action{run: r, rng: fork(rng), counter: &totals.faults, length: oneOf(rng, r.deadline/2, 2*r.deadline)}

@@ -25,6 +25,8 @@ type Challenge struct {
 type Options struct {
 	// Capacity is about the most bytes that the vault may use, or 0 for its whole file system.
 	Capacity int64
+	// ReuseSmallFiles is for tests, whose vaults would otherwise hold too little to write over any file.
+	ReuseSmallFiles bool
 	// Reveal, if set, lets a drill, which is a test with a deliberately cheating operator, tamper with reveals. It is
 	// called on a goroutine of its own with each sample's opening, and must not modify that
 	// opening. It returns the opening to hand in, or nil for none. ctx ends when the epoch is settled.
@@ -37,6 +39,9 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	v, err := Open(self, options.Capacity)
 	if err != nil {
 		return err
+	}
+	if options.ReuseSmallFiles {
+		v.store.ReuseSmallFiles()
 	}
 	v.uninformed.Store(true)
 	v.vetted.Store(false)

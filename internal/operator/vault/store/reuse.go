@@ -22,6 +22,9 @@ import (
 // leastReused is the size from which a file is worth reusing. Smaller ones are seldom synced, and are not masked.
 const leastReused = 1 << 20
 
+// ReuseSmallFiles does away with that size, for tests. Call it before the store is used.
+func (s *Store) ReuseSmallFiles() { s.leastReused = 1 }
+
 const maskKeySize = 16
 
 // A mask turns a file's shards into its bytes, and back. The zero value changes nothing.

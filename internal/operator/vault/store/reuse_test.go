@@ -25,7 +25,7 @@ var plain file
 func reusing(d disk.Disk) (*Store, error) {
 	s, err := Open(d)
 	if err == nil {
-		s.leastReused = 1
+		s.ReuseSmallFiles()
 		s.AllowSpares(1 << 30)
 	}
 	return s, err
