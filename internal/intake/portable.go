@@ -49,13 +49,14 @@ func (p *portablePoller) wake(id int32) {
 }
 
 func (p *portablePoller) wait(limit time.Duration) []int32 {
-	if limit == forever {
+	if limit > 0 { // Go's own timers would be milliseconds late. If the bell rings sooner, this only ends another wait.
+		go func() {
+			sleep.Precisely(limit)
+			sleep.Wake(p.bell)
+		}()
+	}
+	if limit != 0 {
 		<-p.bell
-	} else if limit > 0 {
-		select {
-		case <-p.bell:
-		case <-time.After(limit):
-		}
 	}
 	p.ready = p.woken.swap(p.ready)
 	return p.ready

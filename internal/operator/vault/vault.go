@@ -132,7 +132,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	}
 	s := v.store
 	v.smallWrites, v.largeWrites = intake.New(s.Commit), intake.New(s.Commit)
-	v.smallWrites.Lingers, v.largeWrites.Unhurried = true, true
+	v.smallWrites.Lingers, v.largeWrites.Lingers, v.largeWrites.Unhurried = true, true, true
 	v.repairState.Store(new(repair.State))
 	if damaged := s.Stats().Losses; damaged > 0 {
 		self.Log.Warn("files are damaged or unreadable; their shards will be rebuilt", "files", damaged)

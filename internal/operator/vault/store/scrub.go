@@ -143,7 +143,10 @@ func (r rateLimitedReader) Read(b []byte) (int, error) {
 func leadingShards(r io.Reader) (n int) {
 	var file shard.HeaderCompressor
 	shards := bufio.NewScanner(r)
-	shards.Buffer(make([]byte, ScrubStep), shard.MaxSize)
+	buffer := runBuffers.Get().(*[]byte)
+	defer runBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], ScrubStep)
+	shards.Buffer(*buffer, shard.MaxSize)
 	shards.Split(func(b []byte, _ bool) (int, []byte, error) {
 		if _, size, err := file.Parse(b); err == nil {
 			return size, b[:size], nil
