@@ -48,6 +48,17 @@ A file's bytes are XORed with that key's AES-CTR stream. One rename destroys the
 
 The tap needs none of this. Its records are far smaller than a block, so zeros ahead cost it nothing. The shared piece, `core/overwrite`, therefore only pads and writes zeros.
 
+## What it gains
+
+These are from a quiet VM of 32 EPYC cores, at 20,000 requests a second on eight HTTPS links, in rounds of 8 ms. Epochs took 3 s, so that files had expired before the 9 s that were measured. The builds ran in turn, three times.
+
+| | Vaults: µs a request | All nodes: KB sent to the device for a request | KB charged to the vaults | Retaining: mean ms |
+|---|---|---|---|---|
+| Before | 76, 63, 68 | 9.9, 9.6, 9.5 | 21.5, 21.4, 19.7 | 4.9, 4.2, 5.2 |
+| Reused files, and zeros in small pieces | 65, 66, 67 | **7.1, 6.9, 6.8** | 5.8, 5.6, 5.5 | **3.8, 3.9, 4.0** |
+
+So it saves bytes and time. What it saves of the processor is within the noise. A vault reuses nothing until it has pruned, which takes over an hour under the default `hold`.
+
 ## Tests
 
 `TestAFailureAtEveryWriteToReusedFilesLosesNothingAndRevivesNothing` fails each call in turn, and then loses power, keeping random sectors and names. With one key for all files it finds an old segment in a new file, and with no mask it finds old shards in a spare.
