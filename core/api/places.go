@@ -246,7 +246,7 @@ func (s *server) reserve(st *stream) (ok bool) {
 	s.callPlaces.mu.Lock()
 	h.modest = s.callPlaces.rival(who) != nil
 	s.callPlaces.mu.Unlock()
-	if s.Overloaded != nil && s.Overloaded(h.modest, st.conn.waited) {
+	if s.Overloaded != nil && s.Overloaded(who.address, h.modest, st.conn.waited) {
 		return false
 	}
 	st.place = place{client: who, socket: from, stream: st, late: s.leaving.Err() != nil && !s.sendsAway(from)}

@@ -53,9 +53,9 @@ type Options struct {
 	UntilTick func() time.Duration
 
 	// Overloaded, if it is set, is asked once for each request, before its body is read or parsed. If it returns true, the
-	// request is refused with [openai.ErrOverloaded]. It is given [Call.Modest], and for how long the request has waited
-	// for the server. It must not block.
-	Overloaded func(modest bool, waited time.Duration) bool
+	// request is refused with [openai.ErrOverloaded]. It is given a hash of the client's address, [Call.Modest], and for how
+	// long the request has waited for the server. It must not block.
+	Overloaded func(address uint64, modest bool, waited time.Duration) bool
 
 	// Flush, if it is set, is called after some calls have been started or cancelled, so that the backend can pass them on
 	// together. It must not block.

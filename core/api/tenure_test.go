@@ -45,7 +45,7 @@ func withTenant(t *testing.T, test func(*tenant)) {
 				c := &tenant{t: t, url: "http://" + address}
 				c.dial = func() (net.Conn, error) { return machine.Dial(t.Context(), address) }
 				go api.Serve(t.Context(), l, openaitest.Backend(c.answer), api.Options{
-					Overloaded: func(bool, time.Duration) bool { return c.overloaded.Load() },
+					Overloaded: func(uint64, bool, time.Duration) bool { return c.overloaded.Load() },
 					Serves:     func() bool { return !c.failing.Load() },
 				})
 				transport := &http.Transport{Protocols: new(http.Protocols)}
@@ -241,7 +241,7 @@ func TestNodesClientIsNotSentAwayWhileAnAnswerWaits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var failing atomic.Bool
-			s := newStage(t, api.Options{Serves: func() bool { return !failing.Load() }, Overloaded: func(bool, time.Duration) bool { return failing.Load() }})
+			s := newStage(t, api.Options{Serves: func() bool { return !failing.Load() }, Overloaded: func(uint64, bool, time.Duration) bool { return failing.Load() }})
 			c := s.dialHTTP2(settings...)
 			c.post(1, unstreamed)
 			call := await(t, s.calls)

@@ -1,16 +1,21 @@
 package backlog
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file watches the queue in front of all the others: the requests that wait for the tap's own processors.
 //
 // Its length cannot be seen, since clients that lack a free connection keep their requests to themselves. But a server's loop knows
 // how long each request has waited for it. The queue stands while most have waited over tooLate. If it stands for longer than a
 // burst or the link's arrears explain, the link is overloaded, just as if a gateway's queue had grown. Late requests are then refused,
-// which takes a fifth of the time, until the loop has caught up.
+// which takes a fifth of the time, until the loop has caught up. If one address sends an eighth of all, those that send under half
+// as much are refused only when they are very late. So a flood is refused, and not its victims or the probes.
 
 const (
-	tooLate = spanLength / 6
+	tooLate  = spanLength / 6 // and half of that during overload
+	veryLate = spanLength
 	// A burst may keep the queue standing for so long.
 	unreadPatience = 3 * spanLength
 	// alwaysServed requests a second are never refused for this, and as many again of modest clients. Refusing those would gain
@@ -20,29 +25,34 @@ const (
 
 // unread is a link's state for this file.
 type unread struct {
-	span        time.Time     // when it began
-	all, late   int           // requests in it
-	since       time.Time     // the queue has stood; zero if it does not
-	excused     time.Duration // how much of that time the link was making up arrears
-	waited      time.Duration // a moving average
-	servedUntil [2]time.Time  // for alwaysServed, by whether the client is modest
+	span             time.Time     // when it began
+	all, late        int           // requests in it
+	since            time.Time     // the queue has stood; zero if it does not
+	excused          time.Duration // how much of that time the link was making up arrears
+	waited           time.Duration // a moving average
+	sent, sentBefore [256]int32    // in this span and the last, by a hash of the address
+	flood            int32         // the most of sentBefore, if that is an eighth of all
+	servedUntil      [2]time.Time  // for alwaysServed, by whether the client is modest
 }
 
 // Waited returns how long requests have lately waited to be read.
 func (l *Link) Waited() time.Duration { return l.unread.waited }
 
 // RefusesLate notes how long a request has waited to be read, and reports whether to refuse it.
-func (l *Link) RefusesLate(now time.Time, waited time.Duration, modest bool) bool {
+func (l *Link) RefusesLate(now time.Time, waited time.Duration, address uint64, modest bool) bool {
 	u := &l.unread
 	if now.Sub(u.span) >= spanLength {
 		l.endUnreadSpan(now)
 	}
 	u.all, u.waited = u.all+1, u.waited+(min(waited, maxWait)-u.waited)/64
-	if waited <= tooLate {
+	from, overloaded := address%uint64(len(u.sent)), l.Overloaded(now)
+	u.sent[from]++
+	if waited <= tooLate/2 || waited <= tooLate && !overloaded {
 		return false
 	}
 	u.late++
-	if !l.Overloaded(now) {
+	modest = modest || 2*u.sentBefore[from] < u.flood
+	if !overloaded || modest && waited <= veryLate {
 		return false
 	}
 	served := &u.servedUntil[0]
@@ -76,5 +86,10 @@ func (l *Link) endUnreadSpan(now time.Time) {
 	case l.Overloaded(now) || now.Sub(u.since) >= unreadPatience+excused:
 		l.overloadEnd, l.arrears = now.Add(time.Second), 0
 	}
-	u.span, u.all, u.late = now, 0, 0
+	u.flood = slices.Max(u.sent[:])
+	if 8*int(u.flood) < u.all {
+		u.flood = 0
+	}
+	u.span, u.all, u.late, u.sentBefore = now, 0, 0, u.sent
+	clear(u.sent[:])
 }

@@ -48,7 +48,7 @@ func (s loopScene) run() (o loopOutcome) {
 		polled = now
 		for _, came := range arrivals[:n] {
 			work := cost
-			if q.Link.RefusesLate(origin.Add(now), now-before, false) {
+			if q.Link.RefusesLate(origin.Add(now), now-before, 0, false) {
 				work, refusals = cost/5, append(refusals, now-came)
 			} else {
 				answers = append(answers, now-came)
@@ -135,5 +135,25 @@ func TestASickServerIsAvoidedUntilItIsWell(t *testing.T) {
 	}
 	if got[0][1] > 0 || got[1][0] > 18 || got[2][1] > 0 {
 		t.Errorf("the servers got %v", got)
+	}
+}
+
+// Each of the floods' requests is late, since it waits behind the rest of its own connection's.
+func TestAFloodFromAFewAddressesHasNoOtherRefused(t *testing.T) {
+	for floods := range uint64(4) {
+		var l Link
+		var refused [2]int
+		for i := range uint64(50_000) {
+			now := time.UnixMicro(int64(100 * i))
+			if l.RefusesLate(now, 300*time.Millisecond, 1+i%(floods+1), false) {
+				refused[0]++
+			}
+			if i%20 == 0 && l.RefusesLate(now, 19*time.Millisecond, 0, false) {
+				refused[1]++
+			}
+		}
+		if refused[0] < 40_000 || refused[1] > 0 {
+			t.Errorf("of %d floods and another client, %v were refused", floods+1, refused)
+		}
 	}
 }

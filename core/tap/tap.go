@@ -352,7 +352,7 @@ func (t *tap) whoseLink(host string) (own, another bool) {
 
 // overloaded reports whether the link is over its rate, or the tap or its gateways are too busy, and if so counts a refusal. The
 // server asks before it reads a request's body, so that a surge costs the tap little.
-func (t *tap) overloaded(modest bool, waited time.Duration) bool {
+func (t *tap) overloaded(address uint64, modest bool, waited time.Duration) bool {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil || s.ticker != nil {
 		return false // Start says that the link is unavailable, or puts its refusal on the schedule.
@@ -364,7 +364,7 @@ func (t *tap) overloaded(modest bool, waited time.Duration) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.backlog.RefusesLate(now, waited, modest) {
+	if s.backlog.RefusesLate(now, waited, address, modest) {
 		t.shed.Add(1)
 		return true
 	}
