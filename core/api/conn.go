@@ -73,11 +73,10 @@ type protocol interface {
 	end()
 }
 
-// open makes a connection's handshake, and hands it to the loops. The caller has begun a step, and does not hold the lock.
+// open makes a connection's handshake, and hands it to the loops. It does not need the lock.
 func (c *conn) open() {
 	s, socket := c.server, &c.socket
 	defer socket.endStep()
-	socket.stepBegan = time.Now() // The wait for this goroutine was no work.
 	if socket.proxied && socket.adoptClient() != nil {
 		s.unproxied.Add(1)
 		c.do(c.close)
@@ -87,7 +86,6 @@ func (c *conn) open() {
 		return
 	}
 	secure := tls.Server(socket, s.TLS)
-	_ = socket.SetReadDeadline(time.Now().Add(s.ClientTimeout))
 	socket.handshaking = true
 	err := secure.Handshake()
 	if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {

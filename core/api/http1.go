@@ -62,6 +62,7 @@ func (c *http1Conn) receive() (unfinished bool) {
 			return c.http2 != nil
 		default:
 			requests++
+			c.waited = 0 // Any next request has waited only for its client's own.
 		}
 	}
 	return true

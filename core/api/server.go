@@ -110,7 +110,7 @@ type server struct {
 	stalls  stallClock
 	began   time.Time
 
-	large, huge            asideTurns
+	large, huge            largeTurns
 	handshakes             handshakeTurns
 	connPlaces, callPlaces places
 
@@ -170,7 +170,6 @@ func newServer(backend Backend, o Options) *server {
 	s.answerBytes = memory{limit: o.MaxBytes, kind: 2}
 	s.large.init()
 	s.huge.init()
-	s.handshakes.init()
 	s.readers.reads = true
 
 	o.Metrics.Gauge("http_connections", "Open connections of clients.", monitor.Of(s.conns.Load))
@@ -225,7 +224,10 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	go s.stalls.run(serving, &s.readers)
 	go s.dismissStranded(serving)
 	go s.awaitBackend(ctx)
-	for {
+	for n := 1; ; n++ {
+		if n%32 == 0 { // about a slice of work
+			sleep.Precisely(shortestBreak)
+		}
 		accepted, err := l.Accept()
 		if errno, ok := errors.AsType[syscall.Errno](err); ok && errno.Temporary() { // such as a lack of files
 			time.Sleep(10 * time.Millisecond)
@@ -240,7 +242,6 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 		if c := s.newConn(accepted); c != nil {
 			running.Add(1)
 			c.closeAt(serving, running.Done)
-			c.socket.beginStep() // The next ones wait in the kernel, where those that give up cost least.
 			running.Go(c.open)
 		}
 	}

@@ -46,7 +46,9 @@ type socket struct {
 	calls   []*place
 
 	// Owned by the goroutine that opens the connection, and then guarded by its lock.
-	stepBegan   time.Time // zero unless it has a turn: see [socket.beginStep]
+	stepBegan   time.Time     // zero unless it has a turn: see handshakes.go
+	awaited     time.Duration // for how long the handshake has waited for the client
+	stepped     bool          // it has had a turn
 	handshaking bool
 	asksHealth  bool   // in the clear, where a handshake was due
 	ahead       []byte // what was read for the handshake, and TLS has yet to take
@@ -121,7 +123,6 @@ func (s *socket) Read(b []byte) (n int, err error) {
 	case s.handshaking:
 		err = s.readStep()
 	default:
-		s.endStep()
 		return s.Conn.Read(b)
 	}
 	n = copy(b, s.ahead)
@@ -135,17 +136,28 @@ func (s *socket) Read(b []byte) (n int, err error) {
 // readStep waits for the client's next message in a handshake, and then for a turn in which to handle it.
 func (s *socket) readStep() error {
 	s.endStep()
-	message := make([]byte, 4<<10)
+	message, began := make([]byte, 4<<10), time.Now()
+	_ = s.SetReadDeadline(began.Add(s.server.ClientTimeout - s.awaited))
 	n, err := s.Conn.Read(message)
 	if n == 0 {
 		return err
 	}
-	s.beginStep()
+	s.awaited += time.Since(began)
+	s.server.handshakes.begin(handshakeLine{s.place.address, s.stepped})
+	s.stepBegan, s.stepped = time.Now(), true
 	if s.wasReset() {
 		return net.ErrClosed
 	}
 	s.ahead, s.asksHealth = message[:n], s.asksHealth || bytes.HasPrefix(message[:n], []byte("GET /health "))
 	return nil
+}
+
+// endStep ends the step of a handshake, if one has begun.
+func (s *socket) endStep() {
+	if !s.stepBegan.IsZero() {
+		s.server.handshakes.end(time.Since(s.stepBegan), s.server.readers.lag() > 2*slice)
+		s.stepBegan = time.Time{}
+	}
 }
 
 func (s *socket) Write(b []byte) (int, error) {
