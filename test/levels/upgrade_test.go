@@ -77,7 +77,7 @@ func TestPartiesUpgradeInAnyOrderGoBackAndRaiseTheLevelWithNoFailedRequest(t *te
 func TestTheLastReleaseUpgradesToThisSourceAndGoesBack(t *testing.T) {
 	last := os.Getenv("TAPSEAL_UPGRADE_FROM")
 	if last == "" {
-		t.Skip("set TAPSEAL_UPGRADE_FROM to the last release's tapseal, which must be 0.2.0 or later")
+		t.Skip("set TAPSEAL_UPGRADE_FROM to a plain build of ./cmd/tapseal at the last release's tag, which must be 0.2.0 or later")
 	}
 	inSomeOrders(t, func(t *testing.T, random *rand.Rand) {
 		c := start(t, last, harness.Binary(t), underLoad...)
