@@ -62,6 +62,7 @@ type exchange struct {
 	path                        string
 	body                        []byte
 	maxTokens                   int
+	key                         string // added to the usual one
 	leases                      string // from the response's header
 	leased                      bool   // they have been checked
 	stream, everyRelease, bad   bool
@@ -73,6 +74,7 @@ type exchange struct {
 	mayHaveMoved func() bool // see moves.go
 
 	sent      time.Time
+	status    int
 	request   []byte // in canonical form
 	got       verify.Response
 	receipt   string // the last
@@ -142,7 +144,7 @@ func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *e
 	ctx, cancel := context.WithTimeout(ctx, x.timeout)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, "POST", link+x.path, bytes.NewReader(x.body))
-	request.Header.Set("Authorization", "Bearer "+marker)
+	request.Header.Set("Authorization", "Bearer "+marker+x.key)
 	if x.everyRelease {
 		request.Header.Set("Tapseal-Receipts", "every-release")
 	}
@@ -188,7 +190,7 @@ func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *e
 
 // receive reads a response, and says how it ended.
 func (r *run) receive(x *exchange, response *http.Response) string {
-	x.leases = response.Header.Get("Tapseal-Lease")
+	x.status, x.leases = response.StatusCode, response.Header.Get("Tapseal-Lease")
 	if response.StatusCode == http.StatusOK && x.stream && !x.bad {
 		return r.receiveStream(x, bufio.NewReader(response.Body))
 	}
@@ -276,9 +278,7 @@ func (r *run) gotReceipt(x *exchange, text string) {
 	}
 	if x.everyRelease && !x.leased {
 		x.leased = true
-		if n := r.accord.CountLeases(x.leases, receipt.Signed); n < 2 {
-			r.violate("receipts", "%v got %d valid leases of its receipt's key", x, n)
-		}
+		r.checkLeases(x, r.accord.LeaseDates(x.leases, receipt.Signed))
 	}
 	if err := errors.Join(x.got.Agrees(receipt.Ending), x.got.HasSalt(receipt.Salt)); err != nil {
 		r.violate("receipts", "%v: %v", x, err)

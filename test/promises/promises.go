@@ -96,14 +96,15 @@ type run struct {
 	tapSeeds     tapSeeds
 	locks        locks
 	liar         liar
-	roster       *roster         // nil without Sites
-	served       [taps]latest    // when the last request that each link answered whole was sent
-	failed       latest          // when the last request was sent that failed through no fault of its client
-	exchanging   atomic.Int64    // how many exchanges are open
-	endings      endings         // of the taps' connections
-	quiet        atomic.Bool     // a scenario has suspended the ordinary load
-	majorityLost atomic.Bool     // a majority of the replicas' disks has been wiped, so the office must raise its alarm
-	outages      []time.Duration // that the standing must show
+	roster       *roster                   // nil without Sites
+	served       [taps]latest              // when the last request that each link answered whole was sent
+	failed       latest                    // when the last request was sent that failed through no fault of its client
+	exchanging   atomic.Int64              // how many exchanges are open
+	endings      endings                   // of the taps' connections
+	quiet        atomic.Bool               // a scenario has suspended the ordinary load
+	datedSince   atomic.Pointer[time.Time] // from when two replicas' clocks are sure to be right, or nil
+	majorityLost atomic.Bool               // a majority of the replicas' disks has been wiped, so the office must raise its alarm
+	outages      []time.Duration           // that the standing must show
 }
 
 // Run makes a cluster, and returns how many violations it found. Call [rig.Enter] first.

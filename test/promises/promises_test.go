@@ -211,6 +211,13 @@ func TestNoPromiseBreaksWhenACheckerIsLate(t *testing.T) {
 	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=late-checker")
 }
 
+func TestNoPromiseBreaksWithOldReplicasWrongLeasesAGreedyClientOrALateOffice(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=restored-majority,wrong-leases,greedy-client,late-office",
+		"--up=--node-flag=vault=--capacity=16000000")
+}
+
 func TestNoPromiseBreaksWhenRacksAreLost(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)

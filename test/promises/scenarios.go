@@ -44,6 +44,10 @@ var scenarios = []scenario{
 	{"lost-openings", (*fault).lostOpenings},
 	{"not-replayable", (*fault).openingsLostForGood},
 	{"filling-replicas", (*fault).fillingReplicas},
+	{"restored-majority", (*fault).restoredMajority},
+	{"wrong-leases", (*fault).wrongLeases},
+	{"greedy-client", (*fault).greedyClient},
+	{"late-office", (*fault).lateOffice},
 }
 
 // lostMajority names the scenario that ends the accord, and so comes after the run's last checks.
@@ -63,6 +67,7 @@ func (r *run) chosenScenarios() []scenario {
 		return !slices.Contains(r.Scenarios, s.name) || s.name == "dead-replica" && r.Replicas < 5 ||
 			s.name == "lost-racks" && !r.upHas("--racks=3") ||
 			s.name == "lost-offices" && r.Offices < 2 || s.name == "lost-site" && !r.Sites ||
+			s.name == "wrong-leases" && r.Stock || s.name == "greedy-client" && !r.upHas("--node-flag=vault=--capacity=") ||
 			s.name == "not-replayable" && !r.upHas("--policy=give_up=")
 	})
 }

@@ -3,12 +3,13 @@ package verify
 import (
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/binary"
 	"slices"
+	"time"
 )
 
-// CountLeases returns how many replicas lease the key of a release, in a response's header. It judges no date, since the soak sets
-// clocks wrong.
-func (a *Accord) CountLeases(header string, release Signed) (valid int) {
+// LeaseDates returns the date of each replica's lease of the key of a release, in a response's header.
+func (a *Accord) LeaseDates(header string, release Signed) (dates []time.Time) {
 	var key []byte
 	for _, t := range a.since(anyEpoch) {
 		if k := t.keys[node{release.tap, "tap"}]; key == nil && k != nil && ed25519.Verify(k, []byte(release.message), []byte(release.signature)) {
@@ -22,8 +23,8 @@ func (a *Accord) CountLeases(header string, release Signed) (valid int) {
 		date := r.take(8)
 		lease := voucher{r.name(), r.take(64)}
 		if r.err == nil && lease.signer > last && a.vouches(lease, slices.Concat(leased, date)) {
-			valid, last = valid+1, lease.signer
+			dates, last = append(dates, time.Unix(int64(binary.BigEndian.Uint64(date)), 0)), lease.signer
 		}
 	}
-	return valid
+	return dates
 }
