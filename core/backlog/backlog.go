@@ -100,7 +100,10 @@ type span struct {
 func (q *Queue) Len() int { return len(q.joined) }
 
 // Join adds a request.
-func (q *Queue) Join(now time.Time) { q.joined = append(q.joined, now) }
+func (q *Queue) Join(now time.Time) {
+	q.joined = append(q.joined, now)
+	q.Link.unread.joined++
+}
 
 // Advance notes that so many requests have begun or ended, of all that ever joined. Any number is safe.
 func (q *Queue) Advance(now time.Time, total uint64) {

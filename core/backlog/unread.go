@@ -27,6 +27,7 @@ const (
 type unread struct {
 	span             time.Time     // when it began
 	all, late        int           // requests in it
+	joined           int           // those that were admitted
 	since            time.Time     // the queue has stood; zero if it does not
 	excused          time.Duration // how much of that time the link was making up arrears
 	waited           time.Duration // a moving average
@@ -68,7 +69,8 @@ func (l *Link) RefusesLate(now time.Time, waited time.Duration, address uint64, 
 
 func (l *Link) endUnreadSpan(now time.Time) {
 	u := &l.unread
-	standing := u.all >= few && 2*u.late > u.all
+	// Garbage never joins a gateway's queue. It is no overload, since refusing the requests among it would gain nothing.
+	standing := u.all >= few && 2*u.late > u.all && (2*u.joined > u.all || l.Overloaded(now))
 	if standing && u.since.IsZero() {
 		u.since = u.span
 	}
@@ -90,6 +92,6 @@ func (l *Link) endUnreadSpan(now time.Time) {
 	if 8*int(u.flood) < u.all {
 		u.flood = 0
 	}
-	u.span, u.all, u.late, u.sentBefore = now, 0, 0, u.sent
+	u.span, u.all, u.late, u.joined, u.sentBefore = now, 0, 0, 0, u.sent
 	clear(u.sent[:])
 }

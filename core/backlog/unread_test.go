@@ -147,6 +147,8 @@ func TestAFloodFromAFewAddressesHasNoOtherRefused(t *testing.T) {
 			now := time.UnixMicro(int64(100 * i))
 			if l.RefusesLate(now, 300*time.Millisecond, 1+i%(floods+1), false) {
 				refused[0]++
+			} else {
+				(&Queue{Link: &l}).Join(now)
 			}
 			if i%20 == 0 && l.RefusesLate(now, 19*time.Millisecond, 0, false) {
 				refused[1]++
@@ -154,6 +156,17 @@ func TestAFloodFromAFewAddressesHasNoOtherRefused(t *testing.T) {
 		}
 		if refused[0] < 40_000 || refused[1] > 0 {
 			t.Errorf("of %d floods and another client, %v were refused", floods+1, refused)
+		}
+	}
+}
+
+func TestRequestsThatAreNeverAdmittedAreNoOverload(t *testing.T) {
+	var l Link
+	for i := range int64(50_000) {
+		if now := time.UnixMicro(100 * i); l.RefusesLate(now, 300*time.Millisecond, 0, false) {
+			t.Fatal("a request was refused")
+		} else if i%10 == 0 {
+			(&Queue{Link: &l}).Join(now)
 		}
 	}
 }
