@@ -127,13 +127,22 @@ func (c *Call) Write(p *Part) bool {
 	out.largest, out.receipt, out.usage = max(out.largest, len(p.Body)), string(p.Receipt), string(p.Usage)
 	out.refusal, out.last = p.Refusal, p.Last
 	c.waiting.Store(int64(len(out.body)))
-	c.unread.Store(int64(len(out.body) - out.largest))
-	c.ended.Store(p.Last)
+	c.setUnread(len(out.body) - out.largest)
+	if p.Last {
+		c.ended.Store(true)
+	}
 	if !c.woken {
 		c.to.wake(!c.begun)
 		c.woken, c.begun = true, true
 	}
 	return true
+}
+
+// setUnread avoids a store, which waits for all earlier ones, if nothing changes. The caller holds c.mu.
+func (c *Call) setUnread(n int) {
+	if c.unread.Load() != int64(n) {
+		c.unread.Store(int64(n))
+	}
 }
 
 // makeRoom borrows a buffer for a small output, so that a stream holds none between its tokens. The caller holds c.mu.
@@ -187,7 +196,7 @@ func (c *Call) take(w *scratch) output {
 	out := c.output
 	out.leases, c.output, c.woken = c.Leases, output{}, false
 	c.waiting.Store(0)
-	c.unread.Store(0)
+	c.setUnread(0)
 	if c.memory != nil && len(out.body) <= smallBody {
 		w.body = append(w.body[:0], out.body...)
 		out.body = w.body

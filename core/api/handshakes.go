@@ -13,7 +13,7 @@ import (
 //
 //   - Addresses take turns, so that one which floods the server keeps neither probes nor a balancer's checks waiting.
 //   - After a slice of steps there is a break, as there is for a loop.
-//   - While requests are waiting to be read, steps get only a quarter of the time. Clients whose answers are late open
+//   - While requests are waiting to be read, steps get only a quarter of one thread. Clients whose answers are late open
 //     more connections, and their handshakes would make the answers later still.
 
 // handshakeTurns is safe for concurrent use, and its zero value is ready.
@@ -72,7 +72,7 @@ func (t *handshakeTurns) end(took time.Duration, behind bool) {
 		t.paid = saved
 	}
 	if behind {
-		t.paid = t.paid.Add(4 * took / time.Duration(runtime.GOMAXPROCS(0)))
+		t.paid = t.paid.Add(4 * took)
 	}
 	t.unbroken += took
 	if owed := t.paid.Sub(now); owed > 0 || t.unbroken >= slice {

@@ -14,9 +14,9 @@ func (t *handshakeTurns) step(line handshakeLine, behind bool) {
 	t.end(time.Millisecond, behind)
 }
 
-func TestHandshakesGetAQuarterOfTheirTimeWhileRequestsWait(t *testing.T) {
+func TestHandshakesGetAQuarterOfAThreadWhileRequestsWait(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	for behind, want := range map[bool]time.Duration{false: time.Second, true: 4 * time.Second} {
+	for behind, want := range map[bool]time.Duration{false: time.Second, true: 8 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			var turns handshakeTurns
 			var steps sync.WaitGroup

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -123,10 +124,37 @@ func (s *server) admit(st *stream) (wanted bool, json []byte, e *openai.Error) {
 	return wanted, json, e
 }
 
+// date returns the value of the header Date.
+func (s *server) date() string {
+	now, last := time.Now(), s.lastDate.Load()
+	if last == nil || last.second != now.Unix() {
+		last = &date{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		s.lastDate.Store(last)
+	}
+	return last.text
+}
+
+type date struct {
+	second int64
+	text   string
+}
+
+// pathOf returns the path in a request's target, and whether that is well formed.
+func pathOf(target string) (path string, ok bool) {
+	if openai.DialectAt(target, "") != nil { // as in nearly every request
+		return target, true
+	}
+	location, err := url.ParseRequestURI(target)
+	if err != nil {
+		return "", false
+	}
+	return location.Path, true
+}
+
 // describe returns the status of a response, and appends pairs of names and values to headers. first is the response's first
 // part, and describe makes any refusal in it the body. stream says whether the client asked for a stream.
 func (s *server) describe(headers []string, f form, first *output, stream bool) (status int, _ []string) {
-	status, headers = http.StatusOK, append(headers, "Date", time.Now().UTC().Format(http.TimeFormat))
+	status, headers = http.StatusOK, append(headers, "Date", s.date())
 	if e := first.refusal; e != nil {
 		s.rejected(e.Code)
 		status, first.body = e.Status, e.AppendJSON(nil)

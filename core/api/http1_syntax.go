@@ -3,7 +3,6 @@ package api
 import (
 	"bufio"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 
@@ -21,11 +20,11 @@ func parseHead(text string) (h head, ok bool) {
 	method, line, _ := strings.Cut(line, " ")
 	target, version, _ := strings.Cut(line, " ")
 	h.method, h.length, h.old, h.closing = method, -1, version == "HTTP/1.0", version != "HTTP/1.1"
-	location, err := url.ParseRequestURI(target)
-	if err != nil || !httpguts.ValidHeaderFieldName(method) || h.closing && !h.old { // a method is a token, as a header's name is
+	path, ok := pathOf(target)
+	if !ok || !httpguts.ValidHeaderFieldName(method) || h.closing && !h.old { // a method is a token, as a header's name is
 		return h, false
 	}
-	h.path = location.Path
+	h.path = path
 	hosts, chunked := 0, false
 	for line := range strings.Lines(strings.TrimSuffix(text, "\r\n")) {
 		name, value, ok := parseField(line)

@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,8 +35,8 @@ var connectionHeaders = []string{"connection", "keep-alive", "proxy-connection",
 func (c *http2Conn) begin(f *http2.MetaHeadersFrame) error {
 	st := &stream{conn: c.conn}
 	st.number, st.ended, st.method, st.length = f.StreamID, f.StreamEnded(), f.PseudoValue("method"), -1
-	target, err := url.ParseRequestURI(f.PseudoValue("path"))
-	malformed := err != nil || st.method == "" || f.PseudoValue("scheme") == ""
+	path, ok := pathOf(f.PseudoValue("path"))
+	malformed := !ok || st.method == "" || f.PseudoValue("scheme") == ""
 	for _, field := range f.RegularFields() {
 		forbidden := slices.Contains(connectionHeaders, field.Name) || field.Name == "te" && field.Value != "trailers"
 		malformed = malformed || forbidden || !st.add(field.Name, field.Value)
@@ -49,7 +48,7 @@ func (c *http2Conn) begin(f *http2.MetaHeadersFrame) error {
 	} else if len(c.open) == maxStreams {
 		return http2.StreamError{StreamID: st.number, Code: http2.ErrCodeRefusedStream}
 	}
-	c.open[st.number], c.lastID, st.host, st.path = st, st.number, f.PseudoValue("authority"), target.Path
+	c.open[st.number], c.lastID, st.host, st.path = st, st.number, f.PseudoValue("authority"), path
 	c.dismiss()
 	if f.Truncated {
 		st.answer(nil, errHeaders)

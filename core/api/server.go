@@ -121,6 +121,7 @@ type server struct {
 
 	bytes, openBytes, answerBytes memory // of the reservations, and of the calls' charges
 
+	lastDate     atomic.Pointer[date]
 	failingSince atomic.Pointer[time.Time] // nil unless Serves was false when it was last asked
 	lastHealth   atomic.Pointer[time.Time] // when somebody last asked for /health
 	lastHAProxy  atomic.Pointer[time.Time] // and for haproxyPath
