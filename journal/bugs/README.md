@@ -976,6 +976,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A gateway's loss cut the default model's streams](steered-streams-are-cut.md)
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
 - [`fsck` called a repaired vault damaged](tally-outlived-its-file.md)
+- [`fsck` called a sound vault damaged after a power cut](fsck-blames-a-vaults-zeros.md)
 - [A tap's power cut lost its last second of records](taps-last-second-is-lost.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
 - [On the default ring, twins were written but never read](twins-were-never-read.md)

@@ -287,5 +287,8 @@ func (a *appender) finish() {
 	a.handle, a.full = nil, false
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if f := a.active[a.series]; f != nil {
+		f.trimmed = a.tail.Length > a.tail.End
+	}
 	a.active[a.series] = nil
 }

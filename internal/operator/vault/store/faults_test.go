@@ -3,11 +3,13 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"syscall"
 	"testing"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
@@ -106,4 +108,28 @@ func TestAFailureAtEveryWriteKeepsWhatWasAcknowledged(t *testing.T) {
 		losePower()
 		return wantBlocks(d, acknowledged)
 	})
+}
+
+// A file's zeros stay if its vault is killed, and come back if the power fails after it was finished. With a torn index
+// beside them, they would look like lost shards.
+func TestNoPowerCutLeavesATornIndexBesideZeros(t *testing.T) {
+	for seed := range uint64(40) {
+		d := disktest.New()
+		s, _ := Open(d)
+		for block := uint64(0); s.appenders[small].tail.Length-s.appenders[small].tail.End < 1000; block++ {
+			put(t, s, block, block+1, 30<<10)
+		}
+		if killed := seed%2 == 0; killed {
+			s, _ = Open(d)
+		}
+		s.Close()
+		d.LosePower(rand.New(rand.NewPCG(seed, 0)))
+		files, _ := listFiles(d)
+		for _, f := range files {
+			content, _ := disk.ReadFile(d, f.name(shardsSuffix))
+			if _, err := readIndex(d, f); errors.Is(err, errBadIndex) && f.scan(content).gap != nil {
+				t.Fatalf("seed %d: fsck would call %s damaged", seed, f.stem)
+			}
+		}
+	}
 }

@@ -106,6 +106,8 @@ type file struct {
 	// rereads counts the calls of [Store.Reread] for which its gap has stayed as it is.
 	rereads int
 	tallied int // see tally.go
+	// trimmed means that zeros or noise were cut off its end when it was finished.
+	trimmed bool
 	// condemned means that Prune has begun to remove the file.
 	condemned bool
 }
@@ -142,7 +144,7 @@ func Open(d disk.Disk) (*Store, error) {
 // file may get its number.
 func (s *Store) dropOrphanIndexes(names []string) {
 	for _, name := range names {
-		if strings.HasSuffix(name, tallySuffix) { // No file is active now.
+		if strings.HasSuffix(name, tallySuffix) || strings.HasSuffix(name, indexSuffix+disk.Draft) { // No file is active now.
 			_ = s.disk.Remove(name)
 		}
 		stem, isIndex := strings.CutSuffix(name, indexSuffix)
@@ -301,7 +303,7 @@ func (s *Store) syncFile(f *file) error {
 func (s *Store) removeIndex(f *file) error { return s.disk.Remove(f.name(indexSuffix)) }
 
 // SaveIndexes writes the indexes of newly finished files, so that their entries can leave memory.
-// The indexes are not synced. One that a crash tears fails its checksum, and the file is scanned instead.
+// Most indexes are not synced. One that a crash tears fails its checksum, and the file is scanned instead.
 func (s *Store) SaveIndexes() error {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
@@ -309,7 +311,7 @@ func (s *Store) SaveIndexes() error {
 	needsSaving := func(f *file) bool { return !f.index.saved && !f.unreadable && !s.isActive(f) }
 	for _, f := range s.selectFiles(needsSaving) {
 		f.index.finishedBy = f.finishedBy
-		if err := disk.WriteUnsynced(s.disk, f.name(indexSuffix), f.index.encode()); err != nil {
+		if err := s.saveIndex(f); err != nil {
 			return err
 		}
 		_ = s.removeTally(f) // Otherwise it goes with the file.
@@ -323,6 +325,18 @@ func (s *Store) SaveIndexes() error {
 		s.mu.Unlock()
 	}
 	return nil
+}
+
+// saveIndex writes a finished file's index. [Check] takes a torn index beside a file with a gap for damage, so no loss of
+// power may leave both.
+func (s *Store) saveIndex(f *file) error {
+	if f.index.gap != nil {
+		return disk.Replace(s.disk, f.name(indexSuffix), f.index.encode())
+	}
+	if f.trimmed {
+		_ = s.syncFile(f) // If that fails, only Check may be misled.
+	}
+	return disk.WriteUnsynced(s.disk, f.name(indexSuffix), f.index.encode())
 }
 
 // selectFiles returns the files for which keep is true. It calls keep with mu held.
