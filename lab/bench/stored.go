@@ -31,7 +31,8 @@ func newGrowth(folders []string) *growth {
 func (g *growth) look() {
 	for _, folder := range g.folders {
 		_ = filepath.Walk(folder, func(path string, info fs.FileInfo, err error) error {
-			if err == nil && info.Mode().IsRegular() { // a file may have been pruned since it was listed
+			// A file may have been pruned since it was listed. A spare is a pruned file, and counts once it is used again.
+			if err == nil && info.Mode().IsRegular() && filepath.Ext(path) != ".spare" {
 				g.bytes += info.Size() - g.sizes[path]
 				g.sizes[path] = info.Size()
 			}
