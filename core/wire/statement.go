@@ -100,3 +100,6 @@ func KindOf(data []byte) string {
 // EpochPrefix returns the common prefix of the keys of an epoch's draw, reveals and votes. The ledger
 // deletes those facts when it archives the epoch in a bundle.
 func EpochPrefix(epoch uint64) string { return fmt.Sprintf("epoch/%010d/", epoch) }
+
+// SignedBytes returns what a head's signature covers, for a tap that checks its own.
+func (h *Head) SignedBytes(a *Accord) []byte { return a.message(h) }

@@ -51,7 +51,7 @@ type Writer struct {
 	hurried bool // timeouts are checked at every tick
 	busy    bool // more than heartbeats has been appended since the last check
 	sender  *Sender
-	checker *wire.HeadChecker
+	checker *headChecker
 	checked uint64        // the size of the last head that checkHeads has seen
 	stepped time.Duration // when step last ran, which it does at every tick
 	grew    time.Duration // when the committed size last did
@@ -74,7 +74,7 @@ func New(ctx context.Context, self *node.Self, id wire.LaneID) *Writer {
 	limits := DefaultLimits
 	limits.Silence = self.Policy().Silence.Duration
 	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, limits), streams: make([]stream, len(replicas))}
-	w.accord, w.checker, w.hurry = self.Accord, wire.NewHeadChecker(self.Key), make(chan struct{}, 1)
+	w.accord, w.checker, w.hurry = self.Accord, newHeadChecker(self.Key), make(chan struct{}, 1)
 	w.err.Store(new(error))
 	ctx, cancel := context.WithCancel(ctx)
 	for i, name := range replicas {
@@ -236,7 +236,7 @@ func (w *Writer) checkHeads() {
 	for _, b := range w.sender.batches {
 		if b.size > w.checked {
 			var head wire.Head
-			if wire.Unmarshal(b.head, &head) != nil || w.checker.Verify(w.accord(), &head) != nil {
+			if wire.Unmarshal(b.head, &head) != nil || w.checker.verify(w.accord(), &head) != nil {
 				w.sender.fenced = true
 			} else if s := w.sender; w.keep != nil && !s.fenced {
 				w.keep.add(s.lane, b.head, s.records[(w.checked-s.base)*wire.RecordSize:(b.size-s.base)*wire.RecordSize])

@@ -1,4 +1,4 @@
-package wire_test
+package lanewriter
 
 import (
 	"bytes"
@@ -11,10 +11,10 @@ import (
 func TestATapsCheckOfItsOwnHeadsAgreesWithEverybodyElses(t *testing.T) {
 	cluster := nodetest.New(t, nodetest.Counts{wire.Tap: 2})
 	tap, other := cluster.Self("tap-0"), cluster.Self("tap-1")
-	checker, accord := wire.NewHeadChecker(tap.Key), cluster.Accord
+	checker, accord := newHeadChecker(tap.Key), cluster.Accord
 	want := func(valid bool, what string, h *wire.Head) {
 		t.Helper()
-		if own, usual := checker.Verify(accord, h), h.Verify(accord); (own == nil) != valid || (usual == nil) != valid {
+		if own, usual := checker.verify(accord, h), h.Verify(accord); (own == nil) != valid || (usual == nil) != valid {
 			t.Fatalf("%s: the tap finds %v, and others %v", what, own, usual)
 		}
 	}
@@ -41,7 +41,7 @@ func TestATapsCheckOfItsOwnHeadsAgreesWithEverybodyElses(t *testing.T) {
 	want(false, "another's lane", signed("tap-1", "tap-0", tap.Key))
 	want(false, "another's name", signed("tap-1", "tap-1", tap.Key))
 
-	checker = wire.NewHeadChecker(other.Key) // as if the key had been spoiled before it was copied
+	checker = newHeadChecker(other.Key) // as if the key had been spoiled before it was copied
 	for range 2 {
 		want(false, "the checker's own key, which is not the accord's", signed("tap-0", "tap-0", other.Key))
 		want(true, "the accord's key", sound)
