@@ -61,7 +61,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [batching](batching.md) | How long may a frame wait to fill? | A little longer than the vaults take over one. **Replaced by [rounds](rounds.md)** |
 | [rounds](rounds.md) | Should frames leave by the clock, or as soon as they can? | By the clock: every 8 ms, or 4 if the links are few. **[intake](intake.md) widened that** |
 | [tap-loops](tap-loops.md) | How does a tap pass nothing between goroutines, and hash while the vaults sync? | Whoever has an event does all its work; one frame is hashed ahead, and copied back if it is lost |
-| [paired-hashes](paired-hashes.md) | Can a token's hashing be cheaper, with the same formats? | Two hashes at a time: 450 ns, not 1,040 |
+| [paired-hashes](paired-hashes.md) | Can a token's hashing be cheaper, with the same formats? | Two at a time take 450 ns, not 1,040. Not shipped: it needs assembly in the tap |
 | [overlap](overlap.md) | Can a frame be retained and committed at the same time? | No. After a power cut, an honest operator and a cheat would look the same |
 | [threads](threads.md) | Why did one trial collapse, and the next not? | A backlog cut answers into more pieces, and idle threads woke for nothing |
 | [tail](tail.md) | What makes the p99 on one machine? | Reveals and pruning on the shared disk, each hiding the other |

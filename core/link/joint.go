@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/core/canon"
-	"github.com/tapseal/tapseal/core/sha"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -168,7 +167,7 @@ func (j *JointOpening) Posted(a *wire.Accord) *JointOpening {
 	}
 	posted := &JointOpening{Exchange: j.Exchange, Answer: j.Answer, Prefixes: j.Prefixes}
 	posted.Answer.Text = nil
-	t := Transcript{text: newTextHash(a, &j.Exchange), meta: sha.Start()} // The request need not be hashed again.
+	t := Transcript{text: newTextHash(a, &j.Exchange), meta: startHash()} // The request need not be hashed again.
 	for _, p := range j.Prefixes {
 		t.addUpTo(&j.Answer, p.Extent)
 		posted.TextHashes = append(posted.TextHashes, t.Hashes().Text)

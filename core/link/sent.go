@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/tapseal/tapseal/core/sha"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -12,34 +11,23 @@ import (
 // a stream's comments. A tap and its client each keep one. A copy can be continued by itself.
 type Sent struct {
 	Length uint64 // of the response
-	state  sha.State
+	state  hashState
 }
 
 // NewSent hashes the body of a request, without the white space at its ends: tools add a newline when they save one.
-func NewSent(request []byte) (s Sent) {
-	s.state.Write(s.begin(request))
-	return s
-}
-
-// begin hashes what comes before a request's bytes, and returns those.
-func (s *Sent) begin(request []byte) []byte {
+func NewSent(request []byte) Sent {
 	request = bytes.Trim(request, " \t\r\n")
 	const tag = "\x00" + wire.TagPrefix + "sent\n" // the zero makes it a leaf hash
-	*s = Sent{state: sha.Start(binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), tag...), uint64(len(request))))}
-	return request
+	return Sent{state: startHash(binary.BigEndian.AppendUint64([]byte(tag), uint64(len(request))), request)}
 }
 
 // Add hashes the next bytes of the response.
 func (s *Sent) Add(response []byte) {
 	s.Length += uint64(len(response))
-	s.state.Write(response)
+	s.state.write(response)
 }
 
 // Leaf returns the leaf of a receipt for all that has been added. preamble is the receipt's [wire.Preamble.Digest].
 func (s *Sent) Leaf(preamble *wire.Hash, c *wire.Coverage) wire.Hash {
-	return s.state.Sum(appendLeafSuffix(make([]byte, 0, 128), preamble, c))
-}
-
-func appendLeafSuffix(b []byte, preamble *wire.Hash, c *wire.Coverage) []byte {
-	return c.AppendTo(append(b, preamble[:]...))
+	return s.state.sum(c.AppendTo(append(make([]byte, 0, 128), preamble[:]...)))
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/tapseal/tapseal/core/canon"
-	"github.com/tapseal/tapseal/core/sha"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -22,36 +21,27 @@ type Transcript struct {
 	legacy     bool
 	finish     wire.FinishReason // these two are those of the latest piece
 	usage      wire.Usage
-	text, meta sha.State
+	text, meta hashState
 }
 
 // NewTranscript starts the transcript of an exchange, and hashes its request.
 func NewTranscript(a *wire.Accord, x *Exchange) *Transcript {
-	t := new(Transcript)
-	t.begin(a, x).Write(x.Prompt)
-	return t
-}
-
-// begin hashes the request up to the bytes of its prompt, and returns the hash into which those go.
-func (t *Transcript) begin(a *wire.Accord, x *Exchange) *sha.State {
-	date := binary.BigEndian.AppendUint32(make([]byte, 0, 256), uint32(x.Date))
+	date := binary.BigEndian.AppendUint32(make([]byte, 0, 128), uint32(x.Date)) // with room for the head
 	if x.Legacy {
-		*t = Transcript{
+		return &Transcript{
 			legacy: true,
-			text:   sha.Start(a.Domain("text"), x.TextSalt[:], x.appendHead(nil)),
-			meta:   sha.Start(a.Domain("metadata"), x.MetaSalt[:], date),
+			text:   startHash(a.Domain("text"), x.TextSalt[:], x.appendHead(nil), x.Prompt),
+			meta:   startHash(a.Domain("metadata"), x.MetaSalt[:], date),
 		}
-		return &t.text
 	}
 	// A digest continues the metadata hash. The zero makes it a leaf hash, which goes into a frame's tree as it is.
-	meta := sha.Start([]byte{0}, a.Domain("exchange"), x.TextSalt[:], x.MetaSalt[:], x.appendHead(date))
-	*t = Transcript{text: newTextHash(a, x), meta: meta}
-	return &t.meta
+	meta := startHash([]byte{0}, a.Domain("exchange"), x.TextSalt[:], x.MetaSalt[:], x.appendHead(date), x.Prompt)
+	return &Transcript{text: newTextHash(a, x), meta: meta}
 }
 
 // newTextHash returns the text hash of an exchange that is not legacy, before any of its answer.
-func newTextHash(a *wire.Accord, x *Exchange) sha.State {
-	return sha.Start(a.Domain("answer"), x.TextSalt[:])
+func newTextHash(a *wire.Accord, x *Exchange) hashState {
+	return startHash(a.Domain("answer"), x.TextSalt[:])
 }
 
 // appendHead appends the request's encoding, up to the bytes of its prompt.
@@ -69,19 +59,14 @@ func appendEnding(b []byte, finish wire.FinishReason, u wire.Usage) []byte {
 
 // Add hashes the exchange's next piece.
 func (t *Transcript) Add(p *Piece) {
-	profile := t.count(p)
-	t.text.Write(p.Text, appendEnding(make([]byte, 0, 2+wire.UsageSize), p.Finish, p.Usage))
-	t.meta.Write(profile, p.Metadata)
-}
-
-// count notes a piece, but does not hash it. For the first, it returns the profile's digest, which precedes the metadata.
-func (t *Transcript) count(p *Piece) (profile []byte) {
+	t.text.write(p.Text, appendEnding(make([]byte, 0, 2+wire.UsageSize), p.Finish, p.Usage))
 	if !t.started {
-		profile, t.started = p.Profile[:], true
+		t.meta.write(p.Profile[:])
+		t.started = true
 	}
+	t.meta.write(p.Metadata)
 	t.finish, t.usage = p.Finish, p.Usage
 	t.extent = Extent{t.extent.Text + uint32(len(p.Text)), t.extent.Metadata + uint32(len(p.Metadata)), p.Finish != wire.Open}
-	return profile
 }
 
 // Prefetch brings what Add will read into the processor's cache, where a slow stream's state never stays until its
@@ -99,26 +84,21 @@ func (t *Transcript) Extent() Extent { return t.extent }
 type Hashes struct{ Text, Metadata wire.Hash }
 
 // Hashes returns the hashes so far.
-func (t *Transcript) Hashes() Hashes { return Hashes{t.text.Sum(nil), t.meta.Sum(nil)} }
+func (t *Transcript) Hashes() Hashes { return Hashes{t.text.sum(nil), t.meta.sum(nil)} }
 
 // Digest returns what a tap commits for the exchange so far, in a record with the given nonce.
-func (t *Transcript) Digest(nonce wire.Nonce) wire.Hash { return t.digest(t.text.Sum(nil), nonce) }
+func (t *Transcript) Digest(nonce wire.Nonce) wire.Hash { return t.digest(t.text.sum(nil), nonce) }
 
 // digest is Digest for a given text hash. It binds all else that an opening says of the text, since a checker cannot
 // test that against the hash. Otherwise whoever stole a tap's key could have a true answer replayed to another end.
 func (t *Transcript) digest(text wire.Hash, nonce wire.Nonce) wire.Hash {
 	if t.legacy {
-		return wire.Digest(text, wire.Blind(nonce, t.meta.Sum(nil)))
+		return wire.Digest(text, wire.Blind(nonce, t.meta.sum(nil)))
 	}
-	return t.meta.Sum(t.appendSuffix(make([]byte, 0, 128), &text, &nonce))
-}
-
-// appendSuffix appends what a digest adds to the metadata hash.
-func (t *Transcript) appendSuffix(b []byte, text *wire.Hash, nonce *wire.Nonce) []byte {
-	b = append(appendEnding(b, t.finish, t.usage), text[:]...)
+	b := append(appendEnding(make([]byte, 0, 128), t.finish, t.usage), text[:]...)
 	b = binary.BigEndian.AppendUint32(b, t.extent.Text)
 	b = binary.BigEndian.AppendUint32(b, t.extent.Metadata)
-	return append(b, nonce[:]...)
+	return t.meta.sum(append(b, nonce[:]...))
 }
 
 // Code saves or restores the transcript's state, so that hashing can resume in the middle of an answer.
@@ -141,6 +121,6 @@ func (t *Transcript) Code(c *canon.Coder) {
 		canon.Enum(c, &t.finish, wire.Worked)
 		t.usage.Code(c)
 	}
-	t.text.Code(c)
-	t.meta.Code(c)
+	t.text.code(c)
+	t.meta.code(c)
 }

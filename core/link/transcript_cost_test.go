@@ -30,8 +30,8 @@ func BenchmarkHashingAPiece(b *testing.B) {
 	}
 }
 
-// hashTokens does a tap's hashing for one token of each of many streams.
-func hashTokens(together bool) func() {
+// A tap's hashing for one token of each of many streams.
+func BenchmarkAllHashingOfAToken(b *testing.B) {
 	const streams = 1024
 	transcripts, sent, event := make([]link.Transcript, streams), make([]link.Sent, streams), make([]byte, 190)
 	for i := range streams {
@@ -40,40 +40,13 @@ func hashTokens(together bool) func() {
 		transcripts[i].Add(&link.Piece{Text: prompt})
 	}
 	digests, leaves := make([]wire.Hash, streams, 2*streams), make([]wire.Hash, streams, 2*streams)
-	var preamble wire.Hash
-	var coverage wire.Coverage
-	return func() {
-		h := link.NewHasher()
+	for n := 0; n < b.N; n += streams {
 		for i := range streams {
-			if together {
-				h.AddSent(&sent[i], event)
-				h.Leaf(&leaves[i], &sent[i], &preamble, &coverage)
-				h.Add(&transcripts[i], token)
-				h.Digest(&digests[i], &transcripts[i], wire.Nonce{})
-			} else {
-				sent[i].Add(event)
-				transcripts[i].Add(token)
-				leaves[i], digests[i] = sent[i].Leaf(&preamble, &coverage), transcripts[i].Digest(wire.Nonce{})
-			}
+			sent[i].Add(event)
+			transcripts[i].Add(token)
+			leaves[i], digests[i] = sent[i].Leaf(new(wire.Hash), new(wire.Coverage)), transcripts[i].Digest(wire.Nonce{})
 		}
-		h.Close()
 		wire.NewTree(digests)
 		wire.NewTree(leaves)
-	}
-}
-
-func TestAHasherAllocatesNothingForAToken(t *testing.T) {
-	if n := testing.AllocsPerRun(20, hashTokens(true)); n > 8 {
-		t.Errorf("%v allocations for a frame of 1,024 tokens", n)
-	}
-}
-
-func BenchmarkAllHashingOfAToken(b *testing.B) {
-	for name, together := range map[string]bool{"apart": false, "together": true} {
-		b.Run(name, func(b *testing.B) {
-			for n, frame := 0, hashTokens(together); n < b.N; n += 1024 {
-				frame()
-			}
-		})
 	}
 }

@@ -205,16 +205,14 @@ func (m *commit) hash(nonce, endNonce wire.Nonce, extra uint32) (size uint32) {
 	}
 	m.tree = wire.BuildTree(len(m.slots)+1, m.tree, inParts, func(leaves []wire.Hash, from int) {
 		slots := m.slots[from:min(from+len(leaves), len(m.slots))]
-		h := link.NewHasher()
 		for i, slot := range slots {
 			p, transcript := &m.frame.Pieces[slot.Piece], &m.exchanges[slot.Piece].transcript
-			h.Add(transcript, p)
-			h.Digest(&leaves[i], transcript, nonce)
+			transcript.Add(p)
+			leaves[i] = transcript.Digest(nonce)
 			if p.Finish != wire.Open {
-				h.Digest(&m.pieces[slot.Piece].ending, transcript, endNonce)
+				m.pieces[slot.Piece].ending = transcript.Digest(endNonce)
 			}
 		}
-		h.Close()
 		if len(leaves) > len(slots) {
 			leaves[len(slots)] = wire.SizesLeaf(nonce, m.leaves)
 		}

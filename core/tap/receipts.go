@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -39,7 +38,6 @@ func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 			m.pieces[i].leaf = uint32(from + leaf)
 			m.exchanges[i].response.Prefetch()
 		}
-		h := link.NewHasher()
 		for leaf, i := range pieces {
 			x, p, hashed := m.exchanges[i], &m.frame.Pieces[i], &m.pieces[i]
 			if had := hashed.repeated.bytes; had > 0 {
@@ -53,10 +51,9 @@ func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 			if undo != nil {
 				saved, undo[i].encoded = &undo[i].response, true
 			}
-			*arena = x.response.Encode(h, *arena, &hashed.part, p, saved)
-			x.response.Leaf(h, &leaves[leaf], &hashed.part, blind)
+			*arena = x.response.Encode(*arena, &hashed.part, p, saved)
+			leaves[leaf] = x.response.Leaf(&hashed.part, blind)
 		}
-		h.Close()
 	})
 	m.basis, basis.release = basis, wire.Release{Lane: s.id, Tag: s.tag, Pieces: uint32(len(m.order)), Root: m.receipts.Root()}
 	return basis.release.Nonce()

@@ -37,9 +37,7 @@ func newReleaser(t *testing.T) *releaser {
 		x := &exchange{session: s}
 		call.Unsigned = false
 		x.bind(call)
-		h := link.NewHasher()
-		defer h.Close()
-		x.preamble = x.response.Bind(h, call, c.Accord)
+		x.preamble = x.response.Bind(call, c.Accord)
 		x.response.KeepAlive()
 		r.started <- x
 		return func(wire.FinishReason) {}, nil

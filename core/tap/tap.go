@@ -426,10 +426,8 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 		validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
 	x.bind(call)
-	h := link.NewHasher()
-	h.Begin(&x.transcript, a, request)
-	x.preamble, x.prompt, x.charged = x.response.Bind(h, call, a), uint32(prompt), charged
-	h.Close()
+	x.transcript = *link.NewTranscript(a, request)
+	x.preamble, x.prompt, x.charged = x.response.Bind(call, a), uint32(prompt), charged
 	x.counts.model = &model.Profile
 	if request.Earns() {
 		x.earns = &model.Profile

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/core/canon"
-	"github.com/tapseal/tapseal/core/sha"
 )
 
 // A Hash is a SHA-256 digest. Its text form is hexadecimal.
@@ -40,11 +39,11 @@ func LeafHash(data []byte) Hash {
 }
 
 // NodeHash is the RFC 6962 hash of an interior node.
-func NodeHash(left, right Hash) Hash { return sha256.Sum256(nodeInput(new([65]byte), &left, &right)) }
-
-func nodeInput(b *[65]byte, left, right *Hash) []byte {
-	b[0], *(*Hash)(b[1:]), *(*Hash)(b[33:]) = 1, *left, *right
-	return b[:]
+func NodeHash(left, right Hash) Hash {
+	b := [65]byte{1}
+	copy(b[1:], left[:])
+	copy(b[33:], right[:])
+	return sha256.Sum256(b[:])
 }
 
 // A Tree is an RFC 6962 Merkle tree with all its nodes in memory, so that any leaf's inclusion path is
@@ -81,16 +80,13 @@ func BuildTree(n int, reused Tree, split func(n int, do func(from, to int)), fil
 
 // join hashes the nodes above a range of leaves, from subtrees of small leaves up to those of large.
 func (t Tree) join(from, to, small, large int) {
-	batch := sha.NewBatch()
-	defer batch.Close()
 	for level, n, span := t.nodes, t.leaves, 1; n > 1 && span < large; level, n, span = level[n:], (n+1)/2, 2*span {
 		for i := from / span; span >= small && i*span < to; i += 2 {
 			level[n+i/2] = level[i] // an odd one out moves up unchanged
 			if i+1 < n {
-				batch.Hash((*[32]byte)(&level[n+i/2]), nodeInput(new([65]byte), &level[i], &level[i+1]))
+				level[n+i/2] = NodeHash(level[i], level[i+1])
 			}
 		}
-		batch.Flush()
 	}
 }
 

@@ -40,6 +40,7 @@ type Writer struct {
 	stream       bool
 	everyRelease bool
 	embeds       bool // see [link.Embeds]
+	bound        bool // Bind has been called
 	begun        bool // some of a stream's events have been sent
 	keptAlive    bool // a keep-alive has been sent; as with begun, it is then too late for an error status
 	withheld     int  // bytes in parts that have been encoded, and not yet sent
@@ -130,7 +131,7 @@ func (w *Writer) Release(p *link.Piece, receipt []byte) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var part Part
-	arena.bytes = w.encode(nil, nonblock.Emptied(arena.bytes), &part, p)
+	arena.bytes = w.encode(nonblock.Emptied(arena.bytes), &part, p)
 	return w.send(&part, p, receipt)
 }
 

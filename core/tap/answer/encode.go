@@ -52,8 +52,8 @@ func (m *meter) comment(b []byte, u wire.Usage, cached uint32) []byte {
 }
 
 // Bind starts the hash that the call's receipts bind, and returns what they share. A backend that gives receipts must
-// call it from its Start, and close h there.
-func (w *Writer) Bind(h *link.Hasher, call *api.Call, a *wire.Accord) wire.Preamble {
+// call it from its Start.
+func (w *Writer) Bind(call *api.Call, a *wire.Accord) wire.Preamble {
 	p := wire.Preamble{Salt: call.Salt, Endpoint: call.Path}
 	if w.stream {
 		event := workspaces.Get().(*workspace)
@@ -64,8 +64,7 @@ func (w *Writer) Bind(h *link.Hasher, call *api.Call, a *wire.Accord) wire.Pream
 			p.Failures = append(p.Failures, wire.FailureOf(event.bytes))
 		}
 	}
-	h.BeginSent(&w.sent, call.Body)
-	w.preamble = p.Digest(a)
+	w.bound, w.sent, w.preamble = true, link.NewSent(call.Body), p.Digest(a)
 	return p
 }
 
@@ -99,25 +98,25 @@ func (w *Writer) Prefetch() int {
 // PrefetchForSend is like Prefetch, for Send.
 func (w *Writer) PrefetchForSend() bool { return w.client.Ended() || w.everyRelease }
 
-// Leaf has h work out the leaf of the receipt for a part, which Encode has just made.
-func (w *Writer) Leaf(h *link.Hasher, leaf *wire.Hash, part *Part, blind *wire.Hash) {
+// Leaf returns the leaf of the receipt for a part, which Encode has just made.
+func (w *Writer) Leaf(part *Part, blind *wire.Hash) wire.Hash {
 	part.Coverage.Blind, part.Coverage.Length = *blind, w.sent.Length
-	h.Leaf(leaf, &w.sent, &w.preamble, &part.Coverage)
+	return w.sent.Leaf(&w.preamble, &part.Coverage)
 }
 
 // Encode encodes the next piece of the answer into part, and sends nothing. The pieces must satisfy a [link.Validator],
 // except that the last may have one of the tap's own finish reasons. Only their Text, Finish and Usage are used.
 //
 // It may append the part's bytes to arena, and returns that. They must stay there until the part has been sent.
-// h hashes them, and must be closed before the next Encode or Undo. If undo is not nil, Encode first saves there what [Writer.Undo] needs.
-func (w *Writer) Encode(h *link.Hasher, arena []byte, part *Part, p *link.Piece, undo *Undo) []byte {
+// If undo is not nil, Encode first saves there what [Writer.Undo] needs.
+func (w *Writer) Encode(arena []byte, part *Part, p *link.Piece, undo *Undo) []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if undo != nil && w.encoder != nil {
 		undo.progress, undo.large = w.progress, !w.stream || w.holds() > wire.SmallBody
 		undo.encoder.Take(w.encoder)
 	}
-	return w.encode(h, arena, part, p)
+	return w.encode(arena, part, p)
 }
 
 // An Undo is what a [Writer] was like before it encoded a piece. It may be used again, for any Writer.
@@ -144,8 +143,8 @@ func (w *Writer) Undo(part *Part, undo *Undo) {
 	}
 }
 
-// encode is Encode for a caller that holds w.mu. h is nil if no receipt will be made.
-func (w *Writer) encode(h *link.Hasher, arena []byte, part *Part, p *link.Piece) []byte {
+// encode is Encode for a caller that holds w.mu.
+func (w *Writer) encode(arena []byte, part *Part, p *link.Piece) []byte {
 	chat, _ := w.encoder.(*openai.ChatEncoder)
 	long := !w.stream && chat != nil && chat.IsLong(len(w.deferred)+len(p.Text))
 	waits := p.Finish == wire.Open && (w.stream && w.client.Unread() > maxUnread || !w.stream && !long && link.LogprobsEnd(p.Text) > 0)
@@ -182,8 +181,8 @@ func (w *Writer) encode(h *link.Hasher, arena []byte, part *Part, p *link.Piece)
 		if m := w.meter; m != nil {
 			if opening := openai.Opening(w.encoder, p.Usage.Prompt); opening != nil {
 				b = append(m.comment(b, wire.Usage{Prompt: p.Usage.Prompt}, p.Cached), opening...)
-				if h != nil {
-					h.AddSent(&w.sent, opening)
+				if w.bound {
+					w.sent.Add(opening)
 				}
 			}
 			b = m.comment(b, p.Usage, p.Cached)
@@ -200,10 +199,10 @@ func (w *Writer) encode(h *link.Hasher, arena []byte, part *Part, p *link.Piece)
 	part.bytes, part.size = b[start:len(b):len(b)], end-start
 	w.withheld += len(part.bytes)
 	w.client.Charge(w.holds())
-	if h != nil {
-		h.AddSent(&w.sent, b[hashed:end])
+	if w.bound {
+		w.sent.Add(b[hashed:end])
 	}
-	if h != nil && last && p.Finish <= wire.LastPieceReason { // A receipt has only a gateway's reasons.
+	if w.bound && last && p.Finish <= wire.LastPieceReason { // A receipt has only a gateway's reasons.
 		closing := b[end:]
 		if w.encoded && !complete {
 			closing = w.encoder.Failure(nil, errorFor(p.Finish, true))

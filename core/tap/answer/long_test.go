@@ -23,7 +23,7 @@ func TestALongChatIsHashedAsItsPiecesComeAndSentOnlyWhole(t *testing.T) {
 		var part Part
 		var undo Undo
 		hashedAhead = len(call.vectors)
-		call.Encode(nil, nil, &part, &pieces[i], &undo)
+		call.Encode(nil, &part, &pieces[i], &undo)
 		call.Undo(&part, &undo) // Any piece may be taken back, and come again.
 		call.Release(&pieces[i], nil)
 		if pieces[i].Finish == wire.Open && len(call.take(nil).body) > 0 {

@@ -55,7 +55,7 @@ func TestNothingThatIsOnlyEncodedReachesTheConnection(t *testing.T) {
 			pieces := []link.Piece{{Text: []byte("first")}, {Text: []byte(secret)}, {Finish: wire.Stop}}
 			call.Receipts = soFar{}
 			for i := range pieces {
-				call.Encode(nil, nil, &parts[i], &pieces[i], nil)
+				call.Encode(nil, &parts[i], &pieces[i], nil)
 			}
 			call.KeepAlive()
 			if got := call.take(nil); string(got.body) != openai.KeepAlive || got.last {
@@ -72,7 +72,7 @@ func TestNothingThatIsOnlyEncodedReachesTheConnection(t *testing.T) {
 			}
 		}
 		call := newCall(d, false)
-		call.Encode(nil, nil, new(Part), &link.Piece{Text: []byte("uncommitted"), Finish: wire.Stop}, nil)
+		call.Encode(nil, new(Part), &link.Piece{Text: []byte("uncommitted"), Finish: wire.Stop}, nil)
 		early := call.take(nil)
 		call.Fail(openai.ErrUnavailable)
 		if late := call.take(nil); len(early.body)+len(late.body) > 0 || late.refusal == nil {

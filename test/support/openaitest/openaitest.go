@@ -71,9 +71,7 @@ func Bind(c *nodetest.Cluster, tap string, call *api.Call) *Tap {
 	if call.WantsLeases {
 		call.Leases = Leases(c, tap, time.Now(), time.Now(), time.Now()).Header()
 	}
-	h := link.NewHasher()
-	defer h.Close()
-	return &Tap{c, tap, call, To(call).Bind(h, call, c.Accord)}
+	return &Tap{c, tap, call, To(call).Bind(call, c.Accord)}
 }
 
 // Leases returns leases of the key with which the named tap signs. Each replica in turn gives one, with the next date.
@@ -88,10 +86,9 @@ func Leases(c *nodetest.Cluster, tap string, dates ...time.Time) (leases wire.Le
 
 // Encode encodes the next piece, and returns what [answer.Writer.Send] needs.
 func (t *Tap) Encode(p *link.Piece) (*answer.Part, *wire.Receipt) {
-	part, h, leaf := new(answer.Part), link.NewHasher(), new(wire.Hash)
-	To(t.call).Encode(h, nil, part, p, nil)
-	To(t.call).Leaf(h, leaf, part, &wire.Hash{2})
-	h.Close()
+	part := new(answer.Part)
+	To(t.call).Encode(nil, part, p, nil)
+	leaf := new(To(t.call).Leaf(part, &wire.Hash{2}))
 	return part, sign(t.cluster, t.name, &wire.Receipt{Preamble: t.preamble, Coverage: part.Coverage}, *leaf)
 }
 

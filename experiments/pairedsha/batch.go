@@ -1,4 +1,4 @@
-package sha
+package pairedsha
 
 import (
 	"encoding/binary"

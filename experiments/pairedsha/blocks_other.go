@@ -1,6 +1,6 @@
 //go:build !amd64 || purego
 
-package sha
+package pairedsha
 
 var paired = false
 

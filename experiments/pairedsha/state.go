@@ -1,8 +1,8 @@
-// Package sha keeps many running SHA-256 hashes, and advances them cheaply. A tap hashes about twelve blocks for each
+// Package pairedsha keeps many running SHA-256 hashes, and advances them cheaply. A tap hashes about twelve blocks for each
 // token, in many short hashes that do not depend on each other.
 //
 // A [State] by itself uses only crypto/sha256. A [Batch] gives the same results, two hashes at a time.
-package sha
+package pairedsha
 
 import (
 	"crypto/sha256"

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package sha
+package pairedsha
 
 // paired says whether blocks can run here.
 var paired = hasInstructions()
