@@ -103,7 +103,8 @@ func (b *Batch) run() {
 const maxAtOnce = 64 << 10
 
 func (j *job) advance(n int) {
-	if j.next = j.next[n:]; len(j.next) == 0 {
+	j.next = j.next[n:]
+	if len(j.next) == 0 {
 		j.next, j.rest = j.rest, nil
 	}
 }
