@@ -64,6 +64,8 @@ type protocol interface {
 	sent()
 	// answer gives a stream a response of the server's own.
 	answer(*stream, output)
+	// inform sends a stream an interim response.
+	inform(st *stream, status int)
 	// forget is called when a stream has closed.
 	forget(*stream)
 	streams() iter.Seq[*stream]

@@ -24,6 +24,7 @@ type head struct {
 	agent          string       // User-Agent
 	receipts       string       // ReceiptsHeader
 	usage          string       // UsageHeader
+	fetches        bool         // the client is a JavaScript fetch
 	upgrades       bool         // the client asks for a WebSocket
 	compressed     bool         // the body has a Content-Encoding
 	coded          bool         // it has some other Transfer-Encoding under its chunks
@@ -67,6 +68,8 @@ func (h *head) add(name, value string) bool {
 		h.forwarded = true
 	case is("Upgrade"):
 		h.upgrades = h.upgrades || strings.EqualFold(value, "websocket")
+	case is("Sec-Fetch-Mode"):
+		h.fetches = true
 	case is("Origin"):
 		h.fromPage = true
 	case is("Expect"):

@@ -71,7 +71,7 @@ func FuzzHead(f *testing.F) {
 		want := head{
 			form: form{method: twin.Method, fromPage: twin.Header["Origin"] != nil, old: old, closing: twin.Close || old},
 			path: twin.URL.Path, length: int(twin.ContentLength), agent: first("User-Agent"), receipts: first(openai.ReceiptsHeader),
-			awaitsContinue: got.awaitsContinue, forwarded: got.forwarded, host: twin.Host,
+			awaitsContinue: got.awaitsContinue, forwarded: got.forwarded, fetches: got.fetches, host: twin.Host,
 		}
 		if twin.URL.Host != "" { // net/http then drops the header
 			want.host = got.host

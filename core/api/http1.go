@@ -3,8 +3,10 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"net/http/httputil"
 	"time"
 
@@ -127,7 +129,7 @@ func (c *http1Conn) receiveHead() bool {
 		st.closing = st.closing || s.sendsAway(&c.socket) || c.socket.outstayed()
 		if st.admit() && st.awaitsContinue {
 			st.awaitsContinue = false
-			c.transmitAtTick(func(b []byte) []byte { return append(b, "HTTP/1.1 100 Continue\r\n\r\n"...) })
+			c.inform(st, http.StatusContinue)
 		}
 	}
 	return true
@@ -245,6 +247,14 @@ func (c *http1Conn) answer(st *stream, out output) {
 	})
 }
 
+func (c *http1Conn) inform(_ *stream, status int) {
+	if !c.held {
+		c.transmitAtTick(func(b []byte) []byte {
+			return fmt.Appendf(b, "HTTP/1.1 %d %s\r\n\r\n", status, http.StatusText(status))
+		})
+	}
+}
+
 // transmitAtTick sends bytes that the backend has not timed, which build appends. See [Options.UntilTick].
 func (c *http1Conn) transmitAtTick(build func([]byte) []byte) {
 	transmit := func() {
@@ -273,7 +283,7 @@ func (c *http1Conn) send() {
 		st.closing = st.closing || c.socket.stranded()
 	}
 	first := !st.begun
-	st.begun, c.last = true, out.last
+	st.begun, st.deadline, c.last = true, time.Time{}, out.last
 	if len(out.body) > largestStep {
 		c.sendAside(st, out, first)
 		return

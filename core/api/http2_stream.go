@@ -57,8 +57,7 @@ func (c *http2Conn) begin(f *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	if st.awaitsContinue {
-		c.headers(st.number, http.StatusContinue, nil)
-		c.sendAtTick()
+		c.inform(st, http.StatusContinue)
 	}
 	st.ended = false
 	return c.receiveData(st, nil, f.StreamEnded())
@@ -93,6 +92,11 @@ func (c *http2Conn) answer(st *stream, out output) {
 	c.sendAtTick()
 }
 
+func (c *http2Conn) inform(st *stream, status int) {
+	c.headers(st.number, status, nil)
+	c.sendAtTick()
+}
+
 // accept makes out the next part of a response, and sends the headers before the first.
 func (c *http2Conn) accept(st *stream, out output) {
 	if !st.begun && (len(out.body) > 0 || out.last) {
@@ -101,7 +105,7 @@ func (c *http2Conn) accept(st *stream, out output) {
 		c.justRefused = status == http.StatusTooManyRequests ||
 			status == http.StatusServiceUnavailable && c.server.failingSince.Load() != nil
 		c.headers(st.number, status, headers)
-		st.begun = true
+		st.begun, st.deadline = true, time.Time{}
 	}
 	st.unsent, st.last = out.body, out.last
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"net/http"
 	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
@@ -28,8 +29,13 @@ type stream struct {
 	gone        chan struct{} // for a request that is parsed aside; closed with the stream
 
 	// The client must have sent more of the body, or made room in its window, by the deadline, unless that is zero.
+	// In between, it is when an interim response is due.
 	deadline time.Time
 }
+
+// interimGap is how often a JavaScript fetch is told that its unstreamed answer is still being made. Node's gives up after five
+// minutes with no headers. No other client is told, since some take "102 Processing" for the response, as nginx does.
+const interimGap = 2 * idleTimeout
 
 // admit decides a request from its head. It answers it, unless the body is wanted.
 func (st *stream) admit() (wanted bool) {
@@ -141,6 +147,9 @@ func (st *stream) started(call *Call, e *openai.Error, size int) {
 	default:
 		st.call = call
 		st.reservation.started(call, size)
+		if st.fetches && !st.forwarded && !st.old && !call.stream {
+			st.setDeadline(c.w.now.Add(interimGap))
+		}
 		if call.waiting.Load() > 0 || call.Ended() { // A writer may have come too early.
 			st.wake(true)
 			c.server.Writers.Flush()
@@ -171,10 +180,14 @@ func (st *stream) setDeadline(t time.Time) {
 
 // expire is called when the deadline has passed.
 func (st *stream) expire() {
-	if st.uploading {
-		st.answer(nil, st.conn.server.timedOut(st.deadline, st.stalled))
-	} else {
-		st.conn.http2.windowExpired(st)
+	switch c := st.conn; {
+	case st.uploading:
+		st.answer(nil, c.server.timedOut(st.deadline, st.stalled))
+	case st.begun:
+		c.http2.windowExpired(st)
+	default:
+		c.protocol.inform(st, http.StatusProcessing)
+		st.setDeadline(c.w.now.Add(interimGap))
 	}
 }
 
