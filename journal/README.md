@@ -40,6 +40,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [commit-path](commit-path.md) | Which replicated log? | One for each tap, with no leader |
 | [http-server](http-server.md) | Which HTTP server? | A short path of our own, before `net/http`. Since [small-tap](small-tap.md) it takes every request |
 | [floods](floods.md) | How does a tap keep its lane when clients flood it? | Parsing in linear time, and short steps that wait while the process is behind |
+| [client-loops](client-loops.md) | How does a tap serve thousands of connections without waking a thread for each? | A few loops with two queues each, which look at the clients once a millisecond |
 | [canonical-prompt](canonical-prompt.md) | In what form are messages, tools and schemas committed? | JSON in a fixed order, with the client's own order inside schemas |
 | [agents](agents.md) | How do agents and Anthropic's clients get through? | As thin translations to one prompt, with limits from the policy and the model's context |
 | [responses](responses.md) | How can the Responses API work if nothing is stored? | As a translation; and for a library that sends back only ids, the ids carry the text |

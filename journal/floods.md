@@ -1,5 +1,7 @@
 # Floods, and what a client's bytes cost
 
+**Its turns were replaced by [client-loops](client-loops.md).**
+
 **The problem.** An attack sent a tap 8 MiB, of which half was empty content parts and half was trailing spaces. It took 368 s to parse. One burst of such requests had the lane fenced,
 and turned an honest operator's standing to unconfirmed. To find a part's type the parser looked ahead with a second reader, and closing that reader trimmed the end of the whole body.
 
@@ -50,7 +52,7 @@ A probe is woken through the network poller every 4 ms, so it suffers what the l
 So clients can have all of the threads, but only for moments. A request of more than 256 KiB is too long for a step. It waits for one of a few places, and is dropped if its client leaves first.
 One that is being parsed is not interrupted. The number of connections now has a limit too, below that on open files, so that the tap can always dial a replica.
 
-**What it costs.** A step takes 42 ns when nothing waits (`BenchmarkStep`), and a short request is one step. At 3,000 requests a second, in five runs each in turn, a tap took 148 to 161 µs a request,
+**What it costs.** A step takes 42 ns when nothing waits, and a short request is one step. At 3,000 requests a second, in five runs each in turn, a tap took 148 to 161 µs a request,
 and 138 to 186 µs with the waits compiled out. The p99 was 47 to 166 ms against 42 to 196. Those cores were too busy to show anything smaller.
 
 **Wrong guesses.**

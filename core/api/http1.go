@@ -126,6 +126,7 @@ func (c *http1Conn) receiveHead() bool {
 	case !ok:
 		st.answer(nil, errMalformed)
 	default:
+		s.noteRecovery()
 		st.closing = st.closing || s.sendsAway(&c.socket) || c.socket.outstayed()
 		if st.admit() && st.awaitsContinue {
 			st.awaitsContinue = false
@@ -329,7 +330,7 @@ func (c *http1Conn) streams() iter.Seq[*stream] {
 
 // dismiss closes the connection unless a request or a response is on its way.
 func (c *http1Conn) dismiss() {
-	if c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.isBehind(0) {
+	if c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.hasUnread() && !c.socket.isBehind(0) {
 		c.close()
 	}
 }

@@ -184,9 +184,7 @@ func (c *http2Conn) receive() (unfinished bool) {
 		}
 		st := c.uploaded[0]
 		c.uploaded = slices.Delete(c.uploaded, 0, 1)
-		if !st.closed {
-			st.start()
-		}
+		st.start()
 	}
 	return false
 }
@@ -232,6 +230,7 @@ func (c *http2Conn) streams() iter.Seq[*stream] { return maps.Values(c.open) }
 
 func (c *http2Conn) forget(st *stream) {
 	delete(c.open, st.number)
+	c.uploaded = slices.DeleteFunc(c.uploaded, func(other *stream) bool { return other == st })
 	if len(c.open) == 0 {
 		c.dismiss()
 	}

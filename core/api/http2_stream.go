@@ -49,6 +49,7 @@ func (c *http2Conn) begin(f *http2.MetaHeadersFrame) error {
 		return http2.StreamError{StreamID: st.number, Code: http2.ErrCodeRefusedStream}
 	}
 	c.open[st.number], c.lastID, st.host, st.path = st, st.number, f.PseudoValue("authority"), path
+	c.server.noteRecovery()
 	c.dismiss()
 	if f.Truncated {
 		st.answer(nil, errHeaders)

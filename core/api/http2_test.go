@@ -452,3 +452,30 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+// No limit of the server's counts a stream that has been reset, and its connection may be read only slowly for a long time.
+func TestStreamsThatWereResetKeepNothingOfTheirBodies(t *testing.T) {
+	s := newStage(t, api.Options{})
+	var frames bytes.Buffer
+	flood := &framedClient{Framer: http2.NewFramer(&frames, nil)}
+	flood.encoder = hpack.NewEncoder(&flood.block)
+	for id := uint32(1); id < 2000; id += 2 {
+		flood.post(id, "{")
+		flood.WriteRSTStream(id, http2.ErrCodeCancel)
+	}
+	heap := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	before := heap()
+	for range 10 {
+		s.dialHTTP2().conn.Write(frames.Bytes())
+	}
+	time.Sleep(300 * time.Millisecond) // if this is too short or too long, the test is only more lenient
+	if kept := heap() - before; kept > 2<<20 {
+		t.Errorf("they keep %d MiB", kept>>20)
+	}
+}

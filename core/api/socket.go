@@ -202,6 +202,14 @@ func (s *socket) wasReset() bool {
 	})
 }
 
+// hasUnread reports whether the kernel holds bytes from the client.
+func (s *socket) hasUnread() bool {
+	return s.ask(func(fd int) bool {
+		n, _, _ := syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK)
+		return n > 0
+	})
+}
+
 // refuseIfGone is a [tls.Config.GetConfigForClient], which runs just before the costly part of a handshake. It ends one whose
 // client has hung up after its first message.
 func refuseIfGone(hello *tls.ClientHelloInfo) (*tls.Config, error) {

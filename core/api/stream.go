@@ -60,6 +60,9 @@ func (st *stream) upload(data []byte, last bool) bool {
 		st.answer(nil, errTooLarge)
 		return false
 	}
+	if last && len(st.body) == 0 { // It needs no room to grow.
+		limit = len(data)
+	}
 	for rest := data; len(rest) > 0; {
 		if len(st.body) == cap(st.body) && !st.reservation.enlarge(&st.body, limit) {
 			st.answer(nil, openai.ErrOverloaded)
@@ -203,7 +206,9 @@ func (st *stream) close(why wire.FinishReason) {
 	}
 	if st.gone != nil {
 		close(st.gone)
+		st.reservation.memory = nil // It may still be being parsed.
 	}
+	giveBack(&st.reservation.memory)
 	if st.reservation.server != nil {
 		st.reservation.release()
 	}

@@ -671,6 +671,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Behind nginx, a restarted tap refused its first requests](starting-tap-refuses-behind-nginx.md)
 - [A draining tap reset the connections that came as its port closed](closing-port-resets-connections.md)
 - [The end of a tenure cut the streams of Node's HTTP/2 client](tenure-cuts-nodes-streams.md)
+- [Reset streams kept their bodies' buffers](reset-streams-keep-their-buffers.md)
+- [A long unstreamed answer never reached Node's fetch](long-unstreamed-answer-times-out.md)
 - [The guide's HAProxy cut the streams of a tap that stalled for under four seconds](haproxy-cuts-a-stalled-tap.md)
 - [A flood of connections made the guide's HAProxy cut everybody's answers](flood-makes-haproxy-cut-answers.md)
 - [Under Helm, a tap that was not ready had a dark link](chart-darkens-a-link.md)

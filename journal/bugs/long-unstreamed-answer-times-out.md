@@ -1,0 +1,22 @@
+# A long unstreamed answer never reached Node's fetch
+
+**Found by** an independent run of real clients.
+
+**How it showed.** An answer took 310 s. The link sent nothing meanwhile, and Node's `fetch` gave up at 300 s, as OpenAI's and Vercel's libraries do with it.
+
+**Cause.** Only streams were kept alive. An unstreamed answer has its receipt in a header, so its headers cannot go early.
+
+**Fix.** A request with `Sec-Fetch-Mode`, which every `fetch` sends, gets `102 Processing` every four minutes. That is on the tap's own clock, and at a tick under a schedule.
+Other clients get none, nor does one behind a proxy. Python's `http.client` and nginx are known to take that status for the response; we did not run them.
+
+**What remains.** We tried Node against a small server, with a timeout of 2.5 s and an interim response each second.
+
+| Node, and its undici | HTTP/1.1 | HTTP/2 |
+|---|---|---|
+| 20, with 6.24 | Waits | Does not offer it |
+| 26, with 8.10 | Waits | **Gives up** |
+
+Over HTTP/2 undici uses the stream's own timer. By Node's source, of the frames that a server may send, only DATA and an obsolete PRIORITY restart that. DATA must follow the status and the headers.
+The receipt would then have to be a trailer, which `fetch` cannot read, and a refusal could have no status. So [the guide](../../docs/use/clients.md) says to stream such answers.
+
+**Test.** `TestOnlyADirectFetchHearsEveryFourMinutesThatItsAnswerIsBeingMade`.

@@ -1,0 +1,52 @@
+# The loops that serve a tap's clients
+
+**The problem.** Each connection had a goroutine, which Go's poller woke for each request. Writers were started for each release, and a probe held clients' steps back under a flood.
+At 20,000 requests a second a tap took 285 µs for each, and about a third of that went to socket calls and the scheduler. A prototype had shown that to look at the clients once a millisecond saves 2.6 cores of 30,000 a second, and that it saves nothing while the goroutines stay.
+
+## The design
+
+A connection is passive, and has a lock. One goroutine polls, and puts the connections that have bytes in a queue. A loop takes one, and reads, parses and starts its requests in one turn. Writing has a queue and loops of its own.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Who owns a connection? | A fixed loop, as in the prototype; or whichever loop is free | Whichever is free. Links differ tenfold in load, and a connection outlives any guess of how many loops its tap needs. A loop starts another when each has over a millisecond of work ahead |
+| How does a loop wait? | In `epoll_wait`, on its own thread; or through Go's poller | Through Go's poller. A quiet tap has one thread, which a loop in the kernel would keep. The sockets leave Go's poller for an epoll set of ours, which it watches only while the tap is quiet |
+| What keeps a flood from starving the lane? | The probe and its five queues; or a break after each millisecond | The break. It goes through Go's poller, so whatever the network has made ready runs first |
+| Where does a token wait? | An arena for each loop; or a borrowed buffer for each call | The buffer. A slow reader would pin an arena, and its tokens could not merge. An open stream holds none between tokens |
+| Chunked bodies | A decoder of our own; or the standard library's, as a coroutine | The coroutine. That parser is where requests get smuggled |
+| Deadlines | A timer for each request; or one for each connection | One, which is moved only to an earlier time. So an ordinary request touches none |
+
+`crypto/tls` stays. Handshakes, bodies over 256 KiB and clients with a backlog still get goroutines. On the fake clock only the poller differs.
+
+## What it gains
+
+It has not yet been timed by itself.
+
+## Where a tap's time goes now
+
+One link on four busy cores, from `perf`. Shares are of the whole tap.
+
+| | µs | Reading and TLS | Heads and admission | Writing | Of that, the kernel |
+|---|---|---|---|---|---|
+| A quick chat, HTTP/1.1, at 5,000 a second | 108 | 5% | 5% | 12% | 7% |
+| The same, HTTP/2 | 112 | 5% | 10% | 8% | 2% |
+| A token, HTTP/1.1, at 300 chats a second | | | | 59% | 44% |
+| The same, HTTP/2, at 700 | | | | 15% | 6% |
+
+So a paced stream over HTTP/1.1 is within a third of the price of its `write`, and the rest has no peak. One thread in place of two or four saved 5% at 4,000 a second, and we left the threads as they were.
+
+## What went wrong
+
+- **The first queue starved.** The two queues share time, and the last turn of each millisecond was not counted. Under a flood of long turns every turn is the last. The test of floods hung at its first run.
+- **A break was not always one.** A sleep of 20 µs could be over before it had begun to wait. `sleep.Precisely` now always goes through the poller, which also saves it two system calls.
+- **We first sorted connections by how long their last turn took.** A body of 200 KiB takes three short turns and one long one, so such a flood was in the first queue when it mattered. Other clients' first tokens took 700 and 1,040 ms at the median. Sorting by the body's size gave 39 and 35.
+- **Handshakes first paused after each step,** for three times its length. Each pause also cost a wait for a thread. Under every flood at once, with a schedule, probes timed out and an honest standing was unconfirmed. The pause is now owed by the clock.
+- **Then they were served in order, and waited in the kernel.** One address's burst of 2,000 kept another's connection waiting for up to 3 s, where the old server took 0.24. Connections are now accepted at once, and addresses take turns: 68 ms.
+- **A quarter of the threads was too much for them.** A tap runs about three threads for each core that it uses. On one core, at 12,000 requests a second, handshakes took 44% of a profile, clients opened 7,400 connections, and answers took 6 s. With a quarter of one thread, and no profiler, 14,000 a second took 1,800 connections and 33 ms at p99.
+- **A flood made itself look late.** The tap refuses requests that have waited long, and a pipelined request counted its predecessors' waits. Eight connections thus had an eighth of others' requests refused.
+- [Reset streams kept their buffers.](bugs/reset-streams-keep-their-buffers.md)
+
+## Tests that were replaced
+
+The tests of the probe and of the writers' queues went with that code. `loops_test.go` checks the same promises of the loops: first tokens first, one write for each release, and a thread left free. It adds the number of polls, and a flood on one thread.
+The tests of stalled uploads and of the second thread keep their cases, and drive the new code. No test that speaks to the server through a socket changed.
