@@ -46,8 +46,9 @@ type commit struct {
 	frame       link.Frame  // with no pieces, for a connection's end
 	exchanges   []*exchange // one for each piece, or all that were open when the connection ended
 	pieces      []hashedPiece
-	others      bool // more than one answer was open on the connection
-	quiet       bool // few answers were open on the connection; see padding.go
+	repeatable  *repeatable // nil unless a record is held; see padding.go
+	others      bool        // more than one answer was open on the connection
+	quiet       bool        // few answers were open on the connection; see padding.go
 
 	slots  []link.Slot // these two are in the order of the tree's leaves
 	leaves []wire.Leaf

@@ -202,14 +202,19 @@ func (c *conn) hold(x *exchange, r wire.Record, m *commit, size uint32) {
 	step, span := wire.PowerOfTwo(l.alone), p.recorded.bytes-l.before.bytes
 	h := &heldRecord{
 		x: x, record: r, until: l.before.bytes + (span+step-1)/step*step, oldest: m.oldest,
-		records: p.recorded.records - l.before.records, frame: new(repeatable), lastSize: size,
+		records: p.recorded.records - l.before.records, lastSize: size,
 	}
 	if took := m.retained.Sub(l.began); took >= quickAnswer {
 		h.pause = min(took/time.Duration(h.records-1), time.Second)
 	}
-	for i, x := range m.exchanges {
-		h.frame.add(x, m.frame.Pieces[i].Size())
+	if m.repeatable == nil {
+		n := len(m.exchanges)
+		m.repeatable = &repeatable{make([]link.Transcript, 0, n), make([]link.Slot, 0, n)}
+		for i, x := range m.exchanges {
+			m.repeatable.add(x, m.frame.Pieces[i].Size())
+		}
 	}
+	h.frame = m.repeatable
 	p.held = append(p.held, h)
 }
 
