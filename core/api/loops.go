@@ -28,6 +28,9 @@ const (
 	// A turn of reading takes no further request once it has lasted longestTurn.
 	longestTurn = slice / 4
 
+	// fallingBehind is how many slices in a row must leave work undone, before the process gets more threads for it.
+	fallingBehind = 6
+
 	// tolerableLag is how long a connection may wait for its turn before the process counts as behind. A busy machine
 	// often pauses a process for a few milliseconds.
 	tolerableLag = 50 * slice
@@ -226,6 +229,7 @@ func (ws *Writers) Flush() { ws.start() }
 func (s *server) poll() {
 	w := new(scratch)
 	var lastFound time.Time
+	unfinished := 0 // slices in a row
 	for busy, reading := false, false; ; {
 		now := time.Now()
 		found := s.poller.Poll()
@@ -235,6 +239,11 @@ func (s *server) poll() {
 		}
 		w.uploading = false
 		reading = (s.readers.open() || reading) && s.readers.work(w)
+		if unfinished++; !reading {
+			unfinished = 0
+		} else if unfinished%fallingBehind == 0 {
+			threads.Behind()
+		}
 		switch rest := slice - time.Since(now); {
 		case reading || busy && rest < shortestBreak:
 			if s.readers.lag() > tolerableLag { // A starved process uses too little time to be given another thread for that.

@@ -28,13 +28,19 @@ const (
 	threadsMemory = 20
 )
 
-// longTask has a value if a long task has begun since the last poll.
-var longTask = make(chan struct{}, 1)
+// asked has a number of threads, if somebody has asked for those since the last poll.
+var asked = make(chan int, 1)
 
 // BeforeLongTask gets the process a second thread for a while, if [Follow] has left it only one.
-func BeforeLongTask() {
+func BeforeLongTask() { ask(2) }
+
+// Behind is for a loop whose work keeps coming faster than it is done. It gets the process enough threads for two busy
+// cores. [Follow] would take a third of a second to see that a quiet node needs them.
+func Behind() { ask(5) }
+
+func ask(threads int) {
 	select {
-	case longTask <- struct{}{}:
+	case asked <- threads:
 		runtime.Gosched() // to Follow
 	default:
 	}
@@ -74,12 +80,12 @@ func Follow(ctx context.Context, least int, cpuTime func() time.Duration) {
 		return
 	}
 	threads, ticks := newThreadCount(least, runtime.GOMAXPROCS(0)), sleep.NextBeat(threadsPoll)
-	for then, before, long := time.Now(), cpuTime(), longTask; ; {
+	for then, before, long := time.Now(), cpuTime(), asked; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-long:
-			runtime.GOMAXPROCS(threads.want(2))
+		case n := <-long:
+			runtime.GOMAXPROCS(threads.want(n))
 			long = nil
 		case <-ticks:
 			now, used := time.Now(), cpuTime()
@@ -88,7 +94,7 @@ func Follow(ctx context.Context, least int, cpuTime func() time.Duration) {
 			if had <= least && cores < restingCores {
 				poll = sleep.Tick
 			}
-			then, before, long, ticks = now, used, longTask, sleep.NextBeat(poll)
+			then, before, long, ticks = now, used, asked, sleep.NextBeat(poll)
 		}
 	}
 }

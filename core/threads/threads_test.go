@@ -54,7 +54,7 @@ func TestALongTaskGetsASecondThreadAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		longTask = make(chan struct{}, 1) // The fake clock stands still for a channel from outside its bubble.
+		asked = make(chan int, 1) // The fake clock stands still for a channel from outside its bubble.
 		go Follow(ctx, 1, func() time.Duration { return 0 })
 		for range 2 {
 			time.Sleep(5*time.Second + time.Millisecond)
@@ -76,4 +76,21 @@ func TestBurstsGetThreadsBeyondTheAverageForAWhile(t *testing.T) {
 	if after := settle(c, bursting, 1, 1, 1); bursting != usual+3 || after != usual {
 		t.Errorf("the threads went from %d to %d and %d", usual, bursting, after)
 	}
+}
+
+func TestALoopThatFallsBehindGetsThreadsAtOnce(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		asked = make(chan int, 1)
+		go Follow(ctx, 1, func() time.Duration { return 0 })
+		time.Sleep(10*time.Second + time.Millisecond)
+		Behind()
+		synctest.Wait()
+		if now := runtime.GOMAXPROCS(0); now != 5 {
+			t.Errorf("it has %d threads", now)
+		}
+	})
 }
