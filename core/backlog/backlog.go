@@ -43,6 +43,16 @@ type Link struct {
 // Overloaded reports whether the link's queues are being kept short.
 func (l *Link) Overloaded(now time.Time) bool { return now.Before(l.overloadEnd) }
 
+// tightened returns a limit on a wait during overload. It is far lower for half a second after a queue was last found
+// standing. Each request that waits needs a connection, and clients that run out of those queue where nobody can refuse.
+// The lower limit cannot prolong itself, since on a noisy host it would be exceeded at any load.
+func (l *Link) tightened(now time.Time, limit time.Duration) time.Duration {
+	if l.overloadEnd.Sub(now) > 2*maxWait {
+		return limit / 4
+	}
+	return limit
+}
+
 func (l *Link) advance(now time.Time, left float64, standing bool) {
 	if now.Before(l.moved) { // Another queue's news has overtaken this.
 		now = l.moved
@@ -146,8 +156,9 @@ func (q *Queue) Refuses(now time.Time, modest bool) bool {
 	}
 	rate, l := slices.Max(q.rates[:]), q.Link
 	if l.Overloaded(now) { // Requests that have begun count until the news comes.
-		known := q.span.standing || now.Sub(q.joined[0]) > q.delay+spanLength/2 // or it may be far faster than its rate
-		return known && float64(length) > rate*(spanLength+q.gap+q.delay).Seconds()
+		wait := l.tightened(now, spanLength)
+		known := q.span.standing || now.Sub(q.joined[0]) > q.delay+spanLength/8 // or it may be far faster than its rate
+		return known && float64(length) > rate*(wait+q.gap+q.delay).Seconds()
 	}
 	if !q.trend.Exceeds(2, few/4) || float64(length)-margin*l.arrears <= max(rate, l.usual)*(maxWait+q.delay).Seconds() {
 		return false

@@ -14,7 +14,7 @@ import (
 // as much are refused only when they are very late. So a flood is refused, and not its victims or the probes.
 
 const (
-	tooLate  = spanLength / 6 // and half of that during overload
+	tooLate  = spanLength / 6 // overload goes on while most wait half as long
 	veryLate = spanLength
 	// A burst may keep the queue standing for so long.
 	unreadPatience = 3 * spanLength
@@ -48,12 +48,11 @@ func (l *Link) RefusesLate(now time.Time, waited time.Duration, address uint64, 
 	u.all, u.waited = u.all+1, u.waited+(min(waited, maxWait)-u.waited)/64
 	from, overloaded := address%uint64(len(u.sent)), l.Overloaded(now)
 	u.sent[from]++
-	if waited <= tooLate/2 || waited <= tooLate && !overloaded {
-		return false
+	if waited > tooLate || overloaded && waited > tooLate/2 {
+		u.late++
 	}
-	u.late++
 	modest = modest || 2*u.sentBefore[from] < u.flood
-	if !overloaded || modest && waited <= veryLate {
+	if !overloaded || waited <= l.tightened(now, tooLate) || modest && waited <= veryLate {
 		return false
 	}
 	served := &u.servedUntil[0]
