@@ -83,7 +83,8 @@ func (l *Link) advance(now time.Time, left float64, standing bool) {
 
 // A Queue follows the requests that wait for one server. The queues of a link are not safe for concurrent use.
 type Queue struct {
-	Link *Link
+	Link   *Link
+	Gather time.Duration // for how long the server has asked that requests be kept from it, to come in batches
 
 	joined []time.Time   // oldest first
 	left   uint64        // how many have ever left

@@ -32,7 +32,7 @@ func (q *Queue) Lags(now time.Time) bool {
 
 func (q *Queue) checkLag(now time.Time) {
 	l := &q.lag
-	if l.late || len(q.joined) == 0 || l.trials == 0 && len(q.joined) < fewLate || now.Sub(q.joined[0]) <= 2*q.Link.wait+lagSlack {
+	if l.late || len(q.joined) == 0 || l.trials == 0 && len(q.joined) < fewLate || now.Sub(q.joined[0]) <= 2*q.Link.wait+lagSlack+q.Gather {
 		return
 	}
 	l.late, l.trials = true, trials

@@ -116,6 +116,7 @@ func (c *conn) noteState(msg *linkpb.Message, now time.Time, first bool) {
 			x.accepted = true
 		}
 	}
+	c.backlog.Gather = min(time.Duration(c.gather.Load()), maxGather)
 	c.backlog.Advance(now, msg.Begun)
 }
 
