@@ -107,8 +107,9 @@ func (s *stage) post(body string, header ...string) <-chan *http.Response {
 	for ; len(header) > 0; header = header[2:] {
 		request.Header.Set(header[0], header[1])
 	}
+	client := s.client
 	go func() {
-		if response, err := s.client.Do(request); err == nil {
+		if response, err := client.Do(request); err == nil {
 			done <- response
 		}
 	}()
