@@ -82,7 +82,7 @@ type toolCall struct{ id, name, arguments Quoted }
 // newPromptBuilder returns a builder with room for the messages of a request of the given size.
 func newPromptBuilder(size int) promptBuilder {
 	const defaults = 256 // With these filled in, a prompt can be a little longer than its request.
-	return promptBuilder{messages: append(make([]byte, 0, size+size/16+defaults), promptStart...)}
+	return promptBuilder{messages: append(newPromptMemory(size+size/32+defaults), promptStart...)}
 }
 
 func (p *promptBuilder) hasMessages() bool { return len(p.messages) > len(promptStart) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/nonblock"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -333,6 +334,10 @@ func (c *conn) end(x *exchange, reason wire.FinishReason, nonce wire.Nonce, dige
 		c.session.counters.OverAge++
 	}
 	if reason != wire.Disconnected && !x.retries(reason) {
+		// A gateway can end an exchange before it has been sent, and a resumed one's prompt was also another connection's.
+		if x.request != nil && x.number <= c.sent && !x.resumed {
+			openai.Reuse(x.request.Prompt)
+		}
 		x.letGo()
 	}
 	c.session.open.Remove(x.inOpen)

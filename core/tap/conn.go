@@ -74,6 +74,7 @@ type conn struct {
 	batch    link.RequestBatch    // what has yet to be sent
 	backlog  backlog.Queue        // the exchanges that the gateway has yet to begin
 	answered uint64               // how many have had a piece, and so have begun whatever it says
+	sent     uint64               // no exchange up to this number has any of its prompt left to send
 	shedding bool                 // the last batch said that the link is overloaded
 	sliced   slicing
 	slow     bool          // at the last heartbeat; see mostlyWaiting

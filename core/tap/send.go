@@ -25,18 +25,19 @@ const (
 	batchInterval = 500 * time.Microsecond
 	maxGather     = 64 * time.Millisecond // the most to which a gateway may raise that
 
-	dataField = 1 // of a [linkpb.Message]
+	dataField, sliceField = 1, 9 // of a [linkpb.Message]
 )
 
 // A sender is a connection's state for this file.
 type sender struct {
 	unsent atomic.Bool // requests have been admitted since the last batch
 
-	mu         sync.Mutex // keeps batches in order; it is taken before session.mu, and never held while waiting
-	due        time.Time  // when the next batch may leave
-	batch      link.RequestBatch
-	msg        linkpb.Message
-	head, data []byte
+	mu                sync.Mutex // keeps batches in order; it is taken before session.mu, and never held while waiting
+	due               time.Time  // when the next batch may leave
+	sending           uint64     // the next value of conn.sent
+	batch             link.RequestBatch
+	msg               linkpb.Message
+	head, data, slice []byte
 }
 
 // An average follows some delays, for the gateway to choose the length of its rounds by. One goroutine at a time may add to it.
@@ -124,6 +125,10 @@ func (c *conn) send(now time.Time, withSlice bool) (more bool) {
 		slice = c.sliced.next()
 	}
 	out.batch, c.batch = c.batch, out.batch
+	c.sent = out.sending // The batch before has been encoded.
+	if c.sliced.bytes == 0 {
+		out.sending = s.counters.Admitted
+	}
 	out.msg.Renew, c.renew, c.queued, more = c.renew, 0, 0, c.sliced.bytes > 0
 	c.shedding = s.backlog.Overloaded(now)
 	out.msg.Refusing = c.shedding
@@ -134,14 +139,15 @@ func (c *conn) send(now time.Time, withSlice bool) (more bool) {
 	if earliest := now.Add(-2 * batchInterval); out.due.Before(earliest) { // The server's loops may flush together.
 		out.due = earliest
 	}
-	out.due, out.msg.Slice = out.due.Add(batchInterval), out.msg.Slice[:0]
-	if len(slice.Text) > 0 {
-		out.msg.Slice = canon.Append(out.msg.Slice, slice.Code)
-	}
-	out.data = canon.Append(out.data, out.batch.Code)
+	out.due = out.due.Add(batchInterval)
 	out.head, _ = proto.MarshalOptions{}.MarshalAppend(out.head[:0], &out.msg) // It has no string, and so cannot fail.
+	out.data, out.slice = canon.Append(out.data, out.batch.Code), out.slice[:0]
 	out.head = protowire.AppendVarint(protowire.AppendTag(out.head, dataField, protowire.BytesType), uint64(len(out.data)))
-	c.stream.PostEncoded(out.head, out.data)
+	if len(slice.Text) > 0 {
+		out.slice = canon.Append(out.slice, slice.Code)
+		out.data = protowire.AppendVarint(protowire.AppendTag(out.data, sliceField, protowire.BytesType), uint64(len(out.slice)))
+	}
+	c.stream.PostEncoded(out.head, out.data, out.slice)
 	clear(out.batch.Start)
 	out.batch, out.data = link.RequestBatch{Start: out.batch.Start[:0]}, nonblock.Emptied(out.data)
 	return more
