@@ -84,11 +84,12 @@ func (p *Part) Empty() bool { return p.size == 0 }
 // Size returns how many bytes the part holds.
 func (p *Part) Size() int { return len(p.bytes) }
 
-// Prefetch brings what Encode will read into the processor's cache, as [link.Transcript.Prefetch] does.
+// Prefetch brings what Encode will read into the processor's cache, as [link.Transcript.Prefetch] does. It takes no lock, so it
+// reads only what the encoding goroutine alone changes.
 //
 //go:noinline
 func (w *Writer) Prefetch() int {
-	sum := int(w.sent.Length) + len(w.deferred) + len(w.vectors) + int(w.preamble[len(w.preamble)-1]) + w.client.Unread()
+	sum := int(w.sent.Length) + int(w.preamble[len(w.preamble)-1]) + w.client.Unread()
 	if e := w.chat; e != nil {
 		sum += int(e.Head[0]) + int(e.Head[len(e.Head)/2]) + int(e.Head[len(e.Head)-1])
 	}
