@@ -161,3 +161,28 @@ func TestAFrameThatIsNeverRetainedLeavesNoTrace(t *testing.T) {
 		})
 	}
 }
+
+// Refusals for the quota are counted against clients, and excuse probes. So only what is recorded may use it up.
+func TestAFrameThatIsNeverRetainedUsesNoQuota(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRigWithKey(t, make([]byte, len(link.RecordKey{})), func(terms *wire.Terms) {
+			p := &terms.Policy
+			p.Epoch.Duration, p.VolumeRequests, p.VolumeBytes, p.MaxSamples = time.Minute, 1000, 1e5, 10*p.Samples
+		})
+		fullness := func() (share float64) {
+			var metrics strings.Builder
+			time.Sleep(time.Millisecond)
+			r.nodes["tap-0"].Metrics.Write(&metrics)
+			_, gauge, _ := strings.Cut(metrics.String(), "\ntapseal_tap_quota_fullness ")
+			_, _ = fmt.Sscan(gauge, &share)
+			return share
+		}
+		_, x := r.askFor(1000, false)
+		x.early(strings.Repeat("a", 1500), wire.Stop)
+		before := fullness()
+		x.conn.confirm()
+		if after := fullness(); before > 0 || after == 0 {
+			t.Errorf("the quota went from %v to %v full", before, after)
+		}
+	})
+}

@@ -63,3 +63,27 @@ func wantNoWait(t *testing.T, answers bubble.History) {
 		t.Error("the other link waited")
 	}
 }
+
+func TestAGatewayThatIsMostlyFrozenSetsNoTail(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--gateways=2", "--vaults=3", "--epoch=1h", "--policy=probe=1000h")
+		c.Chat(1)
+		stop := c.StartLoad(bubble.Load{Rate: 200, Body: func(int) string { return bubble.Request("hi", 1, true) }})
+		time.Sleep(500 * time.Millisecond)
+		for range 30 {
+			c.Pause("gateway-0")
+			time.Sleep(90 * time.Millisecond)
+			c.Resume("gateway-0")
+			time.Sleep(10 * time.Millisecond)
+		}
+		answers, slow := stop(), 0
+		for _, a := range answers {
+			if !a.Whole() || a.Ended.Sub(a.Sent) > 30*time.Millisecond {
+				slow++
+			}
+		}
+		if slow > 20 {
+			t.Errorf("%d of %d answers waited for the gateway", slow, len(answers))
+		}
+	})
+}
