@@ -25,5 +25,9 @@ The finding then says that answers *may* be lost, since nothing can show where t
 
 **A wrong guess.** We first compared the bookmark with the lane's size at the cold start, as the replicas note it for receipts. That note rises as the tap sends records again, which hid the loss. The size before that has its own note.
 
+**A mistake.** The writer's own clock had come to notice a hung disk, in place of a timer in each wait. So a wait for the copy could outlast its lane, and the tap would then have stopped noting how far its later lanes were committed. Reading the code found that, and `TestNoWaitOutlastsItsLane` failed before the fix.
+
+**What it gains.** `tapseal bench --distance --rate 60 --fault tap-disk`, on four cores of a busy machine, had a p99 of 73 ms for the first token, and 121 ms at most.
+
 **Tests.** `TestAnswersThatATapGaveWithoutItsDiskAreNeverLostInSilence` has the cheat, and two honest cases. The explorer now hangs and fills taps' disks, and the soak slows them.
 The simulated disk had synced a tap's file twice for each `Sync`, once for its name. It now does that only the first time, as a real one does. Otherwise `TestAnswersWaitForTheTapsDiskUnlessItHangs`, which is unchanged, had syncs of 200 ms where it asks for 100.

@@ -141,8 +141,8 @@ func (w *Writer) Safe() uint64 { return w.safe.Load() }
 // IsSafe reports whether Safe has reached a size.
 func (w *Writer) IsSafe(size uint64) bool { return w.Safe() >= size }
 
-// Wait returns nil once Safe has reached a size. If Err is or becomes non-nil before a majority has the records, Wait
-// returns that error. After ErrNoMajority the records may still commit.
+// Wait returns nil once Safe has reached a size. It returns Err if the lane ends before that, or if the records wait too
+// long for a majority. After ErrNoMajority the records may still commit.
 func (w *Writer) Wait(ctx context.Context, size uint64) error {
 	w.Flush()
 	for {
@@ -151,7 +151,7 @@ func (w *Writer) Wait(ctx context.Context, size uint64) error {
 		w.mu.Unlock()
 		if safe >= size {
 			return nil
-		} else if committed < size && err != nil {
+		} else if err != nil && (committed < size || err != ErrNoMajority) {
 			return err
 		}
 		select {
