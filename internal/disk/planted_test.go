@@ -16,7 +16,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		lanes  = "../replica/lanes/"
 		vault  = "../operator/vault/store"
 		proof  = "func lossIfAbsent(name string, err error) error {"
-		rescan = "return scan(b), err"
+		rescan = "return f.scan(b), err"
 	)
 	for _, errno := range []string{"input/output error", "stale file handle"} {
 		isErrno := fmt.Sprintf("err != nil && err.Error() == %q", errno)
@@ -26,7 +26,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			{lanes + "tile", "read.go", proof, falseProof},
 			{lanes + "blob", "read.go", proof, falseProof},
 			// The vault also keeps a file in which a scan found a gap, so dropping the error alone would lose nothing.
-			{vault, vault + "/store.go", rescan, "if " + isErrno + " { x := scan(b); x.gap = nil; return x, nil }\n" + rescan},
+			{vault, vault + "/store.go", rescan, "if " + isErrno + " { x := f.scan(b); x.gap = nil; return x, nil }\n" + rescan},
 		} {
 			t.Run(filepath.Base(p.store)+": "+errno, func(t *testing.T) {
 				path, err := filepath.Abs(p.file)
