@@ -18,7 +18,8 @@ import (
 //     vaults, the tap or the replicas. Those that are only distant are no reason to wait longer. A tap and its commits
 //     lengthen only its own link's rounds.
 //  2. The gateway's host is short of processor time, and wakes it late.
-//  3. Several links are busy, and the vaults are so near that the time can be spared.
+//  3. Several links are busy, and the vaults are so near that the time can be spared. That is twice as much if the
+//     load is so light that frames are nearly all of its cost.
 //
 // Beyond mostLinks links, frames alone can swamp the vaults and replicas. Rounds are then never short, and grow further and
 // sooner.
@@ -31,6 +32,10 @@ const (
 	mostLinks  = 64
 	// fewLinks is the most busy links for which the third rule does not apply.
 	fewLinks = 2
+	// thinRate is the bytes of text a second below which a frame has only one or two answers, even in a long round.
+	thinRate = 3 << 20
+	// From fastRate, thorough compression takes a tenth of a core. Long rounds have blocks large enough to do without.
+	fastRate = 1 << 20
 	// settling is how long a round keeps its length after it was last needed, and how long a tap's report counts.
 	settling = sleep.AfterFailure
 )
@@ -43,6 +48,10 @@ type rounds struct {
 	length    roundLength
 	accord    *wire.Accord // the one whose links were counted
 	links     int
+
+	textRate float64 // bytes a second
+	text     int64   // in all, when they were counted
+	counted  time.Time
 }
 
 // A round is what the flushes of one moment go by.
@@ -60,9 +69,12 @@ func (g *gateway) awaitRound(atNextStart bool) round {
 	if a != rs.accord {
 		rs.accord, rs.links = a, len(a.Directory().StayingNames(wire.Tap))
 	}
+	if span, text := now.Sub(rs.counted), g.retention.TextBytes(); span >= sleep.Tick {
+		rs.textRate, rs.text, rs.counted = float64(text-rs.text)/span.Seconds(), text, now
+	}
 	r := rs.choose(now)
-	if r.length > shortRound {
-		g.retention.SaveTime()
+	if r.length > shortRound && rs.textRate > fastRate {
+		g.retention.CompressFast()
 	}
 	r.least = shortRound * time.Duration(link.FrameWeight(a.Limits().Schedule))
 	step := r.length
@@ -89,6 +101,9 @@ func (rs *rounds) choose(now time.Time) round {
 	r.length = rs.length.next(now, r.lengthFor(excess))
 	if r.length == shortRound && rs.busyLinks > fewLinks && quickest < shortRound/2 {
 		r.length, r.thrifty = longRound, true
+		if rs.textRate < thinRate {
+			r.length *= 2
+		}
 	}
 	return r
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/threads"
 	"github.com/tapseal/tapseal/internal/operator/squeeze"
 )
@@ -21,21 +20,8 @@ import (
 // Much below that, the blocks are so small that squeeze would take the vaults over three quarters of the text.
 const quietRate = 6 << 20
 
-// thriftyRate is the same while a gateway's rounds are long. Its blocks are then larger, and zstd takes a tenth of a core
-// at that rate, mostly in waiting for its tables.
-const thriftyRate = 1 << 20
-
-// SaveTime says that the gateway's rounds are long. One goroutine at a time may call it.
-func (c *Client) SaveTime() {
-	now, text := c.now.Load(), c.textBytes.Load()
-	if now == c.thrift.tick {
-		return
-	}
-	if float64(text-c.thrift.text) > thriftyRate*float64(now-c.thrift.tick)*sleep.Tick.Seconds() {
-		c.CompressFast()
-	}
-	c.thrift.tick, c.thrift.text = now, text
-}
+// TextBytes returns how much text of prompts and answers the client has been given.
+func (c *Client) TextBytes() int64 { return c.textBytes.Load() }
 
 // A compressor is either kind of encoder.
 type compressor interface {

@@ -19,8 +19,6 @@ type flushing struct {
 
 	largeDue  atomic.Bool               // see flushLarge
 	largeSent atomic.Pointer[time.Time] // when flushLarge last sent shards
-
-	thrift struct{ tick, text int64 } // as SaveTime last saw them
 }
 
 // Gather notes that some frames are about to be encoded, and returns the function to call when their shards are queued.
