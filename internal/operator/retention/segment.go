@@ -155,7 +155,7 @@ func (s *segment) frame(f *columns) {
 	for i, column := range f {
 		if isFast && (i == 0 || len(column) >= ownBlockSize) {
 			s.flushEncoder()
-			fast.Kind = i
+			fast.Kind, fast.NoMatches = i, i == metadataColumn
 		} else if len(column) >= ownTablesSize && i > 0 {
 			s.flushEncoder()
 		}

@@ -53,6 +53,8 @@ const (
 type Encoder struct {
 	// Kind is that of the next block, and is below Kinds. Blocks of one kind should be alike, since they share Huffman codes.
 	Kind int
+	// NoMatches says that the next block has too few to look for.
+	NoMatches bool
 
 	out   io.Writer
 	begun bool // the stream has its first byte
@@ -85,7 +87,7 @@ var blocks = sync.Pool{New: func() any { return new(block) }}
 
 // Reset begins a stream.
 func (e *Encoder) Reset(out io.Writer) {
-	e.Kind, e.out, e.begun, e.done, e.end = 0, out, false, 0, 0
+	e.Kind, e.NoMatches, e.out, e.begun, e.done, e.end = 0, false, out, false, 0, 0
 	for i := range e.codes {
 		for _, c := range e.codes[i] {
 			if c != nil {
@@ -122,7 +124,7 @@ func (e *Encoder) Flush() error {
 	b := blocks.Get().(*block)
 	defer blocks.Put(b)
 	b.literalCount, b.steps, b.longerSize, b.encoded = 0, 0, 0, b.encoded[:0]
-	for from := e.done; from < e.end; from = max(from+stride, e.done) {
+	for from := e.done; from < e.end && !e.NoMatches; from = max(from+stride, e.done) {
 		anchors := e.findAnchors(b, from, min(stride, e.end-from))
 		e.takeMatches(b, e.findCandidates(b, from, anchors))
 	}

@@ -41,7 +41,7 @@ func roundTrip(t *testing.T, e *Encoder, r *rand.Rand, text []byte) {
 	e.Reset(&stream)
 	for written := 0; written < len(text); {
 		n := min(1+r.IntN(1<<r.IntN(19)), len(text)-written)
-		e.Kind = r.IntN(Kinds) * r.IntN(2)
+		e.Kind, e.NoMatches = r.IntN(Kinds)*r.IntN(2), r.IntN(16) == 0
 		e.Write(text[written:][:n])
 		written += n
 		if written < len(text) && r.IntN(2) == 0 {
