@@ -71,30 +71,39 @@ func (e *imitation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // pipes is a network with one server, on the fake clock.
-type pipes chan net.Conn
+type pipes struct {
+	dialled chan net.Conn
+	closed  chan struct{}
+}
 
 func (p pipes) Dial(context.Context, string) (net.Conn, error) {
 	ours, theirs := net.Pipe()
-	p <- theirs
-	return ours, nil
+	select {
+	case p.dialled <- theirs:
+		return ours, nil
+	case <-p.closed:
+		return nil, net.ErrClosed
+	}
 }
 func (p pipes) Listen(string) (net.Listener, error) { return p, nil }
 func (p pipes) Close() error                        { return nil }
 func (p pipes) Addr() net.Addr                      { return &net.TCPAddr{} }
 func (p pipes) Accept() (net.Conn, error) {
-	if c := <-p; c != nil {
+	select {
+	case c := <-p.dialled:
 		return c, nil
+	case <-p.closed:
+		return nil, net.ErrClosed
 	}
-	return nil, net.ErrClosed
 }
 
 // climbOn checks two engines that have the same fault, as the command does by default.
 func climbOn(t *testing.T, slots, requests int, fault func(*step) bool) (report Report, reach Reach) {
 	synctest.Test(t, func(t *testing.T) {
 		start := func() *engine.Server {
-			network := make(pipes)
+			network := pipes{make(chan net.Conn), make(chan struct{})}
 			go http.Serve(network, &imitation{slots: make(chan struct{}, slots), fault: fault})
-			t.Cleanup(func() { time.Sleep(time.Minute); close(network) })
+			t.Cleanup(func() { time.Sleep(time.Minute); close(network.closed) })
 			s, _ := engine.NewServer("http://engine", engine.Options{Network: network})
 			return s
 		}
