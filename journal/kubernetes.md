@@ -28,3 +28,5 @@ The first version kept images and volumes on the machine's disk. Both taps then 
 With the earlier chart, and its taps' public addresses edited, neither rack could be drained, the link refused connections 4 s into a drain, and so did that of a tap with no gateway. 11 of 5,364 requests behind HAProxy failed too, as the tap's link went dark.
 
 The step with no gateway first waited only until the tap was not ready, and got an answer where it wanted a 503. A gateway was still draining, and a link's last one goes on answering. So it now also waits until the gateways are gone.
+
+At 9cf8969f all six steps passed in one run, of 552 s on three cores. None of its 4,076 answers failed.

@@ -63,6 +63,8 @@ Requests fail from the stall's start to its end, and no longer. So the two runs 
 
 No node can commit while every node's disk stands still, and real parties share no disk. We found nothing in the product to mend. The logs of those two runs were gone by then, so their cause is still inferred. The test now times syncs beside the nodes' folders, and prints the longest.
 
+Seven more runs passed afterwards, of 3,843 to 4,391 requests each. Six were timed, and their longest sync took 48 ms.
+
 The test does catch a mistake. With the new form of vote used at level 1, a replica that was rolled back never became ready.
 
 On the fake clock, the level also rose across each of 42 faults of one node, and in five of six runs of the explorer. Those five failed at first, since the independent verifier rightly refused the form of vote that only the tag has. Under the tag it now reads that form.

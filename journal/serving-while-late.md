@@ -41,6 +41,8 @@ A checker that is off, or has no replayer, withdraws nothing, as before. The lin
 
 An absent office stopped no link until the vaults were full. That now also ends with `patience`, so that one term says how far the audit may lag.
 
+An independent test kept the office away for 21 epochs, and saw five small requests wait 5 to 9 s. Its cores were saturated by other work, and the first of those waits came long before the office returned. On three cores of its own, the same script's slowest small request took 0.1 s, in one run.
+
 ## Wrong guesses
 
 - **While no reveal may be recorded, no deadline should run.** After a power cut, one absent checker holds up the reveals too. With that rule, vaults that handed in nothing kept their service, which `TestAnAbsentCheckerDoesNotExcuseWithheldOpenings` showed. Deadlines now wait only while a tap holds an opening.

@@ -234,6 +234,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		}
 	}
 
+	if len(awaited) == 0 { // Replicas that await one of their own list no epochs, though they may serve.
+		err = cmp.Or(err, progress.unlisted)
+	}
 	s := progress.Status
 	first := Line{Name: "ledger", State: OK, Detail: fmt.Sprintf("epoch %d sealed, %d published, %d drawn, %d revealed, %d frozen",
 		s.Sealed, s.Published, s.Drawn, s.Settled, s.Frozen)}
@@ -435,6 +438,8 @@ type progress struct {
 	links  []quorum.Link
 	probes []evidence.ProbeReport // each checker's latest
 	open   []evidence.Summary     // published epochs that still take votes
+
+	unlisted error // why those are missing, or nil
 }
 
 func readProgress(ctx context.Context, self *node.Self) (p progress, err error) {
@@ -451,8 +456,8 @@ func readProgress(ctx context.Context, self *node.Self) (p progress, err error) 
 	if err != nil && !errors.Is(err, quorum.ErrRejected) { // a tap's key may not see them
 		return p, err
 	}
-	p.open, err = client.Epochs(ctx, p.Frozen+1, 0)
-	return p, err
+	p.open, p.unlisted = client.Epochs(ctx, p.Frozen+1, 0)
+	return p, nil
 }
 
 // judge returns the state of a node that says it is ready, by whether its stage of the audit is keeping up.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -187,4 +188,17 @@ func TestThreeReplicasThatAVaultShowsToBeOldServeNothingUntilTheFourthReturns(t 
 			})
 		})
 	}
+}
+
+func TestStatusDoesNotCallTheLedgerDownWhileThreeReplicasServe(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+		time.Sleep(2 * time.Second)
+		c.Crash(c.Names()...)
+		c.startThreeAfterAPowerCut()
+		if ledger := c.Status()[0]; ledger.State != health.Behind || !strings.Contains(ledger.Detail, "waits to hear from replica-3") {
+			t.Errorf("it says %+v", ledger)
+		}
+	})
 }
