@@ -20,7 +20,7 @@ const (
 	send   = "internal/operator/gateway/send.go"
 )
 
-var neverBehind = change{rounds, "r.length, 2*longRound", "r.length, longRound"}
+var neverBehind = change{rounds, "2*queue/3, 2*longRound", "2*queue/3, longRound"}
 
 var designs = map[string][]change{
 	// Rounds by the clock, of one length however many links there are.

@@ -51,6 +51,7 @@ type flusher struct {
 	flushed      time.Time
 	notBefore    time.Time
 	length       roundLength
+	tapQueue     time.Duration // a moving average of what its tap has said
 	triedRenewal time.Time
 
 	// These are of the flush that is under way. The conn gets the memory back at the next one.
@@ -230,8 +231,9 @@ func (c *conn) endFlush(r round) {
 	f := &c.flusher
 	if len(f.last.Pieces) > 0 {
 		c.encodeLast()
+		f.tapQueue = smoothed(f.tapQueue, c.lag.excess(r.start))
 		own := round{length: shortRound, links: r.links}
-		length := max(r.length, f.length.next(r.start, own.lengthFor(c.lag.excess(r.start))))
+		length := max(r.length, f.length.next(r.start, own.lengthFor(f.tapQueue)))
 		f.notBefore = nextRound(r.start, max(length, r.least))
 		if r.links > mostLinks && length > longRound {
 			f.pending[len(f.pending)-1].gather = length / 2

@@ -14,7 +14,7 @@ import (
 // Time is divided into rounds, and a gateway flushes at most once in each. Whatever its size, a frame costs the cluster about
 // as much as three requests do. So a short round saves time and a long one saves processors. Rounds are short unless:
 //
-//  1. Something is behind. A round is then at least as long as the queue: the time beyond the quickest that frames wait for the
+//  1. Something is behind. A round is then at least two thirds as long as the queue: the time beyond the quickest that frames wait for the
 //     vaults, the tap or the replicas. Those that are only distant are no reason to wait longer. A tap and its commits
 //     lengthen only its own link's rounds.
 //  2. The gateway's host is short of processor time, and wakes it late.
@@ -76,6 +76,7 @@ func (g *gateway) awaitRound(atNextStart bool) round {
 	if r.length > shortRound && rs.textRate > fastRate {
 		g.retention.CompressFast()
 	}
+	g.retention.SetShortRounds(r.length == shortRound)
 	r.least = shortRound * time.Duration(link.FrameWeight(a.Limits().Schedule))
 	step := r.length
 	if r.least > shortRound { // A link's rounds then begin at other times than the gateway's.
@@ -94,7 +95,7 @@ func (g *gateway) awaitRound(atNextStart bool) round {
 // choose returns the round in which the gateway is.
 func (rs *rounds) choose(now time.Time) round {
 	r := round{start: now, length: shortRound, links: rs.links}
-	if rs.links > mostLinks || rs.lateness > shortRound/4 {
+	if rs.links > mostLinks || rs.lateness > shortRound/2 {
 		r.length = longRound
 	}
 	quickest, excess := rs.vaults.read()
@@ -108,13 +109,13 @@ func (rs *rounds) choose(now time.Time) round {
 	return r
 }
 
-// lengthFor doubles the round's length until it is as long as a queue, or as long as an accord with so many links may need.
+// lengthFor doubles the round's length until it suits a queue, or as long as an accord with so many links may need.
 func (r round) lengthFor(queue time.Duration) time.Duration {
-	length, most := r.length, 2*longRound
+	length, wanted, most := r.length, 2*queue/3, 2*longRound
 	if r.links > mostLinks {
-		queue, most = 4*queue, longRound*time.Duration(r.links*r.links)/(mostLinks*mostLinks)
+		wanted, most = 4*queue, longRound*time.Duration(r.links*r.links)/(mostLinks*mostLinks)
 	}
-	for length < min(queue, most) {
+	for length < min(wanted, most) {
 		length *= 2
 	}
 	return length

@@ -47,9 +47,9 @@ func TestRoundsAreShortUnlessSomethingIsBehindOrTheTimeCanBeSpared(t *testing.T)
 		"busy links and near vaults":        {8, 4, ms, 2 * ms, 0, longRound},
 		"busy links and distant vaults":     {64, 4, 4 * ms, 7 * ms, 0, shortRound},
 		"very distant vaults":               {64, 4, 40 * ms, 42 * ms, 0, shortRound},
-		"vaults that are behind":            {64, 4, 4 * ms, 10 * ms, 0, longRound},
+		"vaults that are behind":            {64, 4, 4 * ms, 12 * ms, 0, longRound},
 		"vaults that are far behind":        {64, 4, 4 * ms, time.Second, 0, 2 * longRound},
-		"a starved host":                    {1, 1, ms, ms, 2 * ms, longRound},
+		"a starved host":                    {1, 1, ms, ms, 3 * ms, longRound},
 		"very many links":                   {256, 1, 40 * ms, 40 * ms, 0, longRound},
 		"a queue among very many links":     {256, 1, 40 * ms, 47 * ms, 0, 4 * longRound},
 		"a long one among 128":              {128, 1, 40 * ms, time.Second, 0, 4 * longRound},
@@ -81,7 +81,7 @@ func TestRoundsGrowSoonButNotForOneStall(t *testing.T) {
 	if got := live(&rs, &now, time.Second, maxRetaining*shortRound); got != shortRound {
 		t.Errorf("after one stall they last %v", got)
 	}
-	if got := live(&rs, &now, 20*ms, 50*ms); got == shortRound {
+	if got := live(&rs, &now, 20*ms, 80*ms); got == shortRound {
 		t.Error("they are still short")
 	}
 	if got := live(&rs, &now, 4*ms, settling); got == shortRound {

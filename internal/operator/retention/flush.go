@@ -17,8 +17,9 @@ type flushing struct {
 	flushTimer *time.Timer  // ends that wait
 	timerMade  sync.Once
 
-	largeDue  atomic.Bool               // see flushLarge
-	largeSent atomic.Pointer[time.Time] // when flushLarge last sent shards
+	shortRounds atomic.Bool
+	largeDue    atomic.Bool               // see flushLarge
+	largeSent   atomic.Pointer[time.Time] // when flushLarge last sent shards
 }
 
 // Gather notes that some frames are about to be encoded, and returns the function to call when their shards are queued.
@@ -47,6 +48,10 @@ func (c *Client) flushFrames() {
 // seldom wait for that. Gateways whose clocks agree share the vaults' syncs, midway between those of their frames.
 const largeRound = 4 * time.Millisecond
 
+// SetShortRounds says whether the gateway is spending processor time to save delay. Large requests then wait only a quarter of
+// a largeRound.
+func (c *Client) SetShortRounds(short bool) { c.shortRounds.Store(short) }
+
 // flushLarge has the queued shards of large requests sent in the next round. If it has sent none for a whole
 // round, there are too few to wait for, and they go at once: see journal/agents-tail.md.
 func (c *Client) flushLarge() {
@@ -54,8 +59,12 @@ func (c *Client) flushLarge() {
 		return
 	}
 	go func() {
-		if last := c.largeSent.Load(); last != nil && time.Since(*last) < largeRound {
-			sleep.Precisely(largeRound - (time.Duration(time.Now().UnixNano())+largeRound/2)%largeRound)
+		round := largeRound
+		if c.shortRounds.Load() {
+			round /= 4
+		}
+		if last := c.largeSent.Load(); last != nil && time.Since(*last) < round {
+			sleep.Precisely(round - (time.Duration(time.Now().UnixNano())+round/2)%round)
 		}
 		c.largeSent.Store(new(time.Now()))
 		c.largeDue.Store(false)

@@ -59,7 +59,7 @@ func (c *code) learn(column []byte, builder *huff0.Scratch) {
 }
 
 func (b *block) addPlain(column []byte) {
-	b.encoded = append(binary.AppendUvarint(b.encoded, uint64(len(column)<<4|plain)), column...)
+	b.encoded = append(binary.AppendUvarint(b.encoded, uint64(len(column)<<4)), column...) // in the form plain, which is 0
 }
 
 // addCoded adds a column in a code, unless that would save too little.
