@@ -71,6 +71,9 @@ func isDoubtful(err error) bool {
 // The gateway cannot try another seed itself, since an operator that could would choose among answers.
 func badLuck(x *link.Exchange, err error, generated bool) bool {
 	freshSeed := x.Seed == nil && err != errBreaksSchema // A model that cannot see a schema's bounds breaks them again.
+	if hasOption(x.Prompt, `"enum":[]`) {                // No seed gives a value that fits.
+		return false
+	}
 	if r, ok := errors.AsType[*refusal](err); ok && (r.byInput || r.ofOutput) {
 		generated = r.ofOutput
 	}

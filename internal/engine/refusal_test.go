@@ -81,3 +81,14 @@ func TestLlamaServerFailingOnItsOwnOutputDoesNotBlameTheClient(t *testing.T) {
 	}
 	t.Fatal("it never failed")
 }
+
+// llama.cpp fails such a request in words that depend on the seed.
+func TestNobodyIsToldToRetryASchemaThatNothingFits(t *testing.T) {
+	for values, retry := range map[string]bool{`[]`: false, `["a"]`: true} {
+		x := exchange(true)
+		x.Prompt = []byte(`{"response_format":{"type":"json_schema","json_schema":{"name":"a","schema":{"enum":` + values + `}}},"messages":[]}`)
+		if badLuck(x, &refusal{reason: wire.Rejected, ofOutput: true}, true) != retry {
+			t.Errorf("with the values %s, a retry is advised: %t", values, !retry)
+		}
+	}
+}
