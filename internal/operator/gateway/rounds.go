@@ -18,8 +18,8 @@ import (
 //     vaults, the tap or the replicas. Those that are only distant are no reason to wait longer. A tap and its commits
 //     lengthen only its own link's rounds.
 //  2. The gateway's host is short of processor time, and wakes it late.
-//  3. Several links are busy, and the vaults are so near that the time can be spared. That is twice as much if the
-//     load is so light that frames are nearly all of its cost.
+//  3. Several links are busy, and the vaults are so near that the time can be spared. Under a heavy load half as
+//     much can be.
 //
 // Beyond mostLinks links, frames alone can swamp the vaults and replicas. Rounds are then never short, and grow further and
 // sooner.
@@ -32,8 +32,8 @@ const (
 	mostLinks  = 64
 	// fewLinks is the most busy links for which the third rule does not apply.
 	fewLinks = 2
-	// thinRate is the bytes of text a second below which a frame has only one or two answers, even in a long round.
-	thinRate = 3 << 20
+	// heavyRate is the bytes of text a second from which a long round's frames take milliseconds at every stage.
+	heavyRate = 32 << 20
 	// From fastRate, thorough compression takes a tenth of a core. Long rounds have blocks large enough to do without.
 	fastRate = 1 << 20
 	// settling is how long a round keeps its length after it was last needed, and how long a tap's report counts.
@@ -102,8 +102,8 @@ func (rs *rounds) choose(now time.Time) round {
 	r.length = rs.length.next(now, r.lengthFor(excess))
 	if r.length == shortRound && rs.busyLinks > fewLinks && quickest < shortRound/2 {
 		r.length, r.thrifty = longRound, true
-		if rs.textRate < thinRate {
-			r.length *= 2
+		if rs.textRate > heavyRate {
+			r.length = (shortRound + longRound) / 2
 		}
 	}
 	return r

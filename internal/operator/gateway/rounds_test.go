@@ -55,7 +55,7 @@ func TestRoundsAreShortUnlessSomethingIsBehindOrTheTimeCanBeSpared(t *testing.T)
 		"a long one among 128":              {128, 1, 40 * ms, time.Second, 0, 4 * longRound},
 		"a long one among 256":              {256, 1, 40 * ms, time.Second, 0, 16 * longRound},
 	} {
-		rs, now := rounds{links: c.links, busyLinks: c.busy, lateness: c.lateness, textRate: 2 * thinRate}, time.Unix(1e9, 0)
+		rs, now := rounds{links: c.links, busyLinks: c.busy, lateness: c.lateness}, time.Unix(1e9, 0)
 		before := live(&rs, &now, c.quickest, time.Second)
 		if got := live(&rs, &now, c.usual, 4*time.Second); got != c.want {
 			t.Errorf("%s: rounds last %v, want %v", name, got, c.want)
@@ -66,9 +66,9 @@ func TestRoundsAreShortUnlessSomethingIsBehindOrTheTimeCanBeSpared(t *testing.T)
 	}
 }
 
-func TestALightLoadOnSeveralLinksHasLongerRoundsOnlyIfTheVaultsAreNear(t *testing.T) {
-	for wait, want := range map[time.Duration]time.Duration{ms: 2 * longRound, 4 * ms: shortRound} {
-		rs, now := rounds{links: 8, busyLinks: 4, textRate: thinRate / 2}, time.Unix(1e9, 0)
+func TestAHeavyLoadOnSeveralLinksSparesLessTime(t *testing.T) {
+	for wait, want := range map[time.Duration]time.Duration{ms: 6 * ms, 4 * ms: shortRound} {
+		rs, now := rounds{links: 8, busyLinks: 4, textRate: 2 * heavyRate}, time.Unix(1e9, 0)
 		if got := live(&rs, &now, wait, time.Second); got != want {
 			t.Errorf("if the vaults take %v, rounds last %v", wait, got)
 		}
