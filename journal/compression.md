@@ -55,7 +55,7 @@ So we counted those, with `valgrind --tool=cachegrind`:
 | Building codes | 31 | 6 | A code has room for every byte, and lasts for later blocks |
 | **All** | **215** | **155** | |
 
-RESULT
+At 40,000 a second a gateway then took 186 to 202 µs for each request in fifteen trials, against 195 to 197 in three with the first version. Much else changed between those, so they show no gain of this step by itself. Shards were 0.64 of the text, against 0.69 with DEFLATE.
 
 ## What we did not build
 
