@@ -130,7 +130,8 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	isNews := func(b *bookmark) bool { return req.Bookmark != nil && s.guard.mayGive(b, caller.Name, word.Holds) }
 	last := s.guard.bookmark.Load()
 	newBookmark := last.replaced
-	if caller.Role == wire.Tap && word.Holds > 0 && !reply.LacksRecords && heard.anyInTouch() { // Others take each one at once, and taps are many.
+	// Others take each one at once, and taps are many. But vaults count as heard only in a reminder that has the latest nonce.
+	if caller.Role == wire.Tap && word.Holds > 0 && !reply.LacksRecords && heard.anyInTouch() && !awaitsVaults(s.local()) {
 		newBookmark = nil
 	}
 	if req.Nonce != notice.nonce || s.local().DoubtsItsDisk() || newBookmark != nil && isNews(last) {
@@ -138,8 +139,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	}
 	reply.Spares = s.listSpares(ctx, req.Spares, notice, newBookmark)
 	state, notice := s.local(), s.reminders.notice.Load()
-	unknown := func(vault string) bool { return !state.HasReminded(vault) }
-	reply.AwaitsVaults = state.DoubtsItsDisk() || slices.ContainsFunc(state.Accord.Directory().StayingNames(wire.Vault), unknown)
+	reply.AwaitsVaults = awaitsVaults(state)
 	reply.Milestone, reply.Nonce, reply.InDoubt = notice.milestone, notice.nonce, state.DoubtsItsDisk()
 	last = s.guard.bookmark.Load()
 	if isNews(last) {
@@ -148,6 +148,12 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	}
 	reply.Hurry = reply.Hurry || len(reply.Spares.GetFacts()) > 0
 	return reply, nil
+}
+
+// awaitsVaults reports whether a replica is in doubt, or has never heard of some vault, and so would not wait for it after a cold start.
+func awaitsVaults(state rules.State) bool {
+	unknown := func(vault string) bool { return !state.HasReminded(vault) }
+	return state.DoubtsItsDisk() || slices.ContainsFunc(state.Accord.Directory().StayingNames(wire.Vault), unknown)
 }
 
 // takeReminder checks all that a reminder has, and takes what it brings back. The reminder counts unless the answer asks
