@@ -76,7 +76,7 @@ A test with three releases, of levels 1, 1 and 2, and 2 and 3, showed four fault
 | Fault | Mended by |
 |---|---|
 | The third release ran while level 2 was signed and not yet in force | At its start a node asks the ledger for the oldest epoch that is not closed, and refuses if it does not speak that epoch's level. With no answer it goes on, since it may be needed for one |
-| It refused any `accord.toml` that still had level 1, and so every old bundle, and every node with an empty folder | Readers refuse only later levels than their own. A node first fetches the amendments |
+| It refused any `accord.toml` that still had level 1, and so every old bundle, and every node with an empty folder | Readers refuse only later levels than their own. A node first fetches the amendments, and saves them. We forgot that at first, and an independent test found that it could not start after a power cut |
 | The operator could never raise `tap_level` by itself: the replicas' bits said only who speaks the next `level` | A second bit for each node |
 | A lagging tap, and the Go package, held later terms to today's limits and roles | They leave the audit's rules to the nodes that speak that level |
 

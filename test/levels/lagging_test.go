@@ -44,6 +44,9 @@ func TestATapLagsAcrossTwoRaisesAndHoldsUpOnlyTheTapLevel(t *testing.T) {
 		must(0, os.RemoveAll(c.Node(name).Data))
 		c.launch(name, third)
 		c.WaitReady(name)
+		if !c.hasFile(name, "amended.toml") {
+			t.Errorf("%s has not saved the amendment, without which it could not start alone", name)
+		}
 	}
 	c.raiseTerm("level = 3")
 	c.waitLevel(3)
