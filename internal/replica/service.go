@@ -97,11 +97,11 @@ func (s *service) evidenceOf(first, last uint64) reading {
 			return s.local(), nil // Even before it has caught up: the reader takes it only as proof of a violation.
 		}
 		state, err := s.copier.fresh(ctx)
-		if err == nil {
-			err = s.guard.checkHasEveryVerdict(state)
-		}
 		if err != nil {
 			return state, err
+		}
+		if err := s.guard.checkHasEveryVerdict(state); err != nil { // A reader then asks at once for what is saved.
+			return state, fmt.Errorf("%w: %w", rules.ErrNotYet, err)
 		}
 		state = s.archiver.awaitEndings(ctx, state, first, last)
 		return state, s.copier.spread(ctx, state)
@@ -312,6 +312,8 @@ func (s *service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data])
 	read := s.evidenceOf(req.Epoch, req.Epoch)
 	if req.Alone {
 		read = func(context.Context) (rules.State, error) { return s.local(), nil }
+	} else if err := s.guard.checkHasEveryVerdict(s.local()); err != nil && !ledger.AsksForSavedOnly(out.Context()) {
+		return toStatus(err) // ErrNotYet would mean that the epoch is not drawn.
 	}
 	bundle, err := answerQueued(out.Context(), s, read, func(state rules.State) (*evidence.Bundle, error) {
 		if archive := state.Archive(req.Epoch); archive != nil && req.AsArchived {

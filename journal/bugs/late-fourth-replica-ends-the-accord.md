@@ -17,7 +17,7 @@
 The wait now ends only once they have the fourth's records too. With its facts alone, a late checker's bookmark sometimes gave a false `records-lost`.
 
 **Two more faults of the same wait.** An independent test left the vaults on their own disks. Their reminders showed the three that their disks were old, and they served all the same, and lost 356 answers. A replica that knows that now takes no record and no claim to a lane until the fourth is back, and it lets the vaults speak first.
-The explorer then showed a reader being told that a verdict was pending, which it had seen as a match. So while a slot waits, replicas list no epochs and give no bundles. A reader still gets any violation that one of them has saved.
+The explorer then showed a reader being told that a verdict was pending, which it had seen as a match. So while a slot waits, replicas list no epochs and give no bundles. A reader falls back on what each has saved, and gives the standing as unconfirmed, with that reason, or else the violation.
 
 **What is left.** All this needs that no running node remembers more, not even a vault. If the tap had restarted in the lost time, its restored disk uses that lane's number again. A tap that was cut off all along may likewise add to a lane that a forgotten seal closed. One lane then has two histories, and only the sealed one can stay: a replica that has the other drops it.
 The answers of the wait are lost, with the finding `records-lost` and no accusation. The first option loses no answer there, since it serves none.

@@ -2,9 +2,11 @@ package recount
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -14,7 +16,8 @@ import (
 // them, and an operator must not be able to hide one by filling the replicas' disks.
 
 // orSaved is for a reading that failed with the given error. If what single replicas have saved proves a violation that last lacks,
-// it returns last with that added, and with the error as its Trouble. Otherwise it returns the error.
+// it returns last with that added, and with the error as its Trouble. So it does if the replicas run, but await one that may
+// know more. Otherwise it returns the error.
 func (r *Reader) orSaved(ctx context.Context, last *Reading, failure error) (*Reading, error) {
 	if len(r.replicas) == 1 || ctx.Err() != nil {
 		return nil, failure
@@ -38,7 +41,7 @@ func (r *Reader) orSaved(ctx context.Context, last *Reading, failure error) (*Re
 	dropUnvouched(r.self.Accord(), r.vouching, listings)
 	next.deriveFindings(last, listings, r.quorum())
 	next.listConcealment(time.Time{})
-	if next.Violations() <= last.Violations() {
+	if next.Violations() <= last.Violations() && !errors.Is(failure, quorum.ErrNotYet) {
 		return nil, failure
 	}
 	return &next, nil
