@@ -72,7 +72,7 @@ func CheckNotTooNew(ctx context.Context, self *node.Self) error {
 	if check(self.Accord().InForce(1)) == nil {
 		return nil
 	}
-	defer quorum.AmendmentSaver(self)() // Following saves only what comes later.
+	defer quorum.AmendmentSaver(self)()                             // Following saves only what comes later.
 	if check(self.Accord().Own()) != nil && role == wire.Replayer { // An empty folder has no amendments.
 		self.RPC.GossipWith(ctx, self.Node().Addr, true)
 	} else if check(self.Accord().Own()) != nil {
