@@ -25,10 +25,11 @@ func (s loopScene) run() (o loopOutcome) {
 	const cost, change = 200 * time.Microsecond, 3 * time.Second
 	q, random, origin := Queue{Link: new(Link)}, rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0)
 	var arrivals []time.Duration
+	burst, pause := s.burst, s.pause // each comes once
 	for at := time.Duration(0); at < 10*time.Second; {
 		load := s.load
 		if at >= change {
-			load, arrivals, s.burst = s.later, append(arrivals, slices.Repeat([]time.Duration{at}, s.burst)...), 0
+			load, arrivals, burst = s.later, append(arrivals, slices.Repeat([]time.Duration{at}, burst)...), 0
 		}
 		arrivals = append(arrivals, at)
 		at += time.Duration(random.ExpFloat64() * float64(cost) / load)
@@ -39,7 +40,7 @@ func (s loopScene) run() (o loopOutcome) {
 			now, polled = arrivals[0], arrivals[0]
 		}
 		if now >= change {
-			now, s.pause = now+s.pause+s.garbage, 0
+			now, pause = now+pause+s.garbage, 0
 		}
 		// Clients have 400 connections, and keep any further requests to themselves.
 		n, _ := slices.BinarySearch(arrivals, now+1)
