@@ -6,7 +6,7 @@
 
 **Cause.** A tap refused only at `--max-rate`, at its quota, or when its gateway or its own server was full. It knew no client from another.
 
-**Fix.** [Taps refuse by the predicted wait, and take places from the client that holds most](../admission.md). [An outside engine's](../engine-overload.md) came later. Overload of a tap's own processors still makes clients wait.
+**Fix.** [Taps refuse by the predicted wait, and take places from the client that holds most](../admission.md). [An outside engine's](../engine-overload.md) came later. So did [that of a tap's own processors](../tap-overload.md), whose onset still makes some clients wait.
 
 **Cost.** An operator can have requests refused by being slow, as it could by stating a small capacity. Such refusals are counted as `shed`, and excuse no probe. A client that holds an eighth of a full tap's places can have a call cut.
 
