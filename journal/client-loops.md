@@ -20,7 +20,29 @@ A connection is passive, and has a lock. One goroutine polls, and puts the conne
 
 ## What it gains
 
-It has not yet been timed by itself.
+The first commit of the loops against its parent, in turn, on a quiet machine of 32 EPYC cores: `tapseal bench --rate 20000 --duration 8s --peers none`. ‡ had 3.3 cores stolen.
+
+| | Before | With the loops |
+|---|---|---|
+| A tap's µs for a request | 243‡, 211, 209 | **167, 161, 168** |
+| The bare server's | 366‡, 370, 352 | 293, 286, 293 |
+| Added cores | 5.0‡, 3.4, 3.9 | 4.1, 3.9, 4.2 |
+| First token, median, ms | 19.4‡, 12.9, 13.1 | 13.9, 13.5, 13.8 |
+| The same at p99 | 98.9‡, 21.1, 22.4 | 23.7, 23.4, 22.1 |
+| The taps' MB | 817‡, 715, 724 | 689, 664, 665 |
+
+So the taps save a fifth, or 0.9 cores, and **the added cores do not fall**: the bare server has the same loops, and saves 1.4. The wait for the next look costs 0.7 ms at the median.
+
+Paced streams gain little, since a token's cost was never its wake-up. These are one tap on four busy cores, at 50 tokens a second, in turn.
+
+| | Before | With the loops |
+|---|---|---|
+| HTTP/1.1, 250 chats a second: cores | 0.69, 0.70, 0.64 | 0.70, 0.66, 0.64 |
+| MB | 103, 108, 102 | 90, 93, 91 |
+| HTTP/2, 600 a second: cores | 0.60, 0.65, 0.63 | 0.61, 0.61, 0.61 |
+| MB | 118, 103, 101 | 107, 105, 103 |
+
+The later changes under "What went wrong" were not timed by themselves on a quiet machine.
 
 ## Where a tap's time goes now
 
@@ -34,6 +56,7 @@ One link on four busy cores, from `perf`. Shares are of the whole tap.
 | The same, HTTP/2, at 700 | | | | 15% | 6% |
 
 So a paced stream over HTTP/1.1 is within a third of the price of its `write`, and the rest has no peak. One thread in place of two or four saved 5% at 4,000 a second, and we left the threads as they were.
+At 1,400 a second, a fifth of a tap goes to waking each millisecond and writing to its gateway. To look every 2 ms might halve that, for half a millisecond more. We did not try it.
 
 ## What went wrong
 

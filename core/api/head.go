@@ -87,11 +87,14 @@ func matcher(name string) func(string) bool {
 	return func(other string) bool { return len(name) == len(other) && strings.EqualFold(name, other) }
 }
 
+// showsProxy reports whether the headers say that a proxy has passed the request on, or meters it.
+func (h *head) showsProxy() bool { return h.forwarded || h.usage != "" }
+
 // isDirect reports whether a request's client can verify the [wire.Connection], because no proxy has ended TLS between
 // them. Not every proxy says that it is one. But those that do not by default, such as nginx and HAProxy, offer no
 // ALPN either, as nearly all clients do. Any other client is direct only if the link is the socket's own address.
 func (s *server) isDirect(h *head, from *socket) bool {
-	if !from.signed || h.forwarded || h.usage != "" {
+	if !from.signed || h.showsProxy() {
 		return false
 	}
 	own, another := s.WhoseLink(h.host)

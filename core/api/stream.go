@@ -34,7 +34,8 @@ type stream struct {
 }
 
 // interimGap is how often a JavaScript fetch is told that its unstreamed answer is still being made. Node's gives up after five
-// minutes with no headers. No other client is told, since some take "102 Processing" for the response, as nginx does.
+// minutes with no headers. Some clients take "102 Processing" for the response, as nginx does. So no other is told, nor one that
+// may have passed a proxy: see [server.isDirect].
 const interimGap = 2 * idleTimeout
 
 // admit decides a request from its head. It answers it, unless the body is wanted.
@@ -150,7 +151,7 @@ func (st *stream) started(call *Call, e *openai.Error, size int) {
 	default:
 		st.call = call
 		st.reservation.started(call, size)
-		if st.fetches && !st.forwarded && !st.old && !call.stream {
+		if st.fetches && !call.stream && !st.old && c.socket.alpn && !st.showsProxy() {
 			st.setDeadline(c.w.now.Add(interimGap))
 		}
 		if call.waiting.Load() > 0 || call.Ended() { // A writer may have come too early.

@@ -30,7 +30,6 @@ type tenant struct {
 	dials               atomic.Int32
 	overloaded, failing atomic.Bool
 	slow                atomic.Bool // an answer takes ten seconds
-	long                atomic.Bool // or ten minutes
 }
 
 func withTenant(t *testing.T, test func(*tenant)) {
@@ -71,8 +70,6 @@ func (c *tenant) answer(call *api.Call) (func(wire.FinishReason), error) {
 	takes := time.Second
 	if c.slow.Load() {
 		takes *= 10
-	} else if c.long.Load() {
-		takes *= 600
 	}
 	openaitest.To(call).Release(&link.Piece{Text: []byte("a")}, nil)
 	time.AfterFunc(takes, func() { openaitest.To(call).Release(&link.Piece{Finish: wire.Stop}, nil) })

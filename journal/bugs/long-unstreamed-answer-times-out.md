@@ -7,7 +7,10 @@
 **Cause.** Only streams were kept alive. An unstreamed answer has its receipt in a header, so its headers cannot go early.
 
 **Fix.** A request with `Sec-Fetch-Mode`, which every `fetch` sends, gets `102 Processing` every four minutes. That is on the tap's own clock, and at a tick under a schedule.
-Other clients get none, nor does one behind a proxy. Python's `http.client` and nginx are known to take that status for the response; we did not run them.
+Other clients get none, since some take that status for the response.
+
+**A mistake in the first fix.** It took a request for direct unless a header named a proxy. The guide's metering nginx sends no such header. An independent test showed that it passed the true response on as the body of the 102, and **billed nothing**.
+No release had that. The connection must now have named a protocol in its TLS handshake, as Node does and nginx does not, and the request must not be metered.
 
 **What remains.** We tried Node against a small server, with a timeout of 2.5 s and an interim response each second.
 
