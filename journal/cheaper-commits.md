@@ -40,6 +40,24 @@ Such questions now get the last head that was verified, unless the lane has stop
 
 That is about 6%, and the ranges overlap. The vaults, which had not changed, varied as much.
 
+**The scrub rests.** It had read a replica's records again every ten seconds, however few they were, which was 7% of a replica at 40,000 a second. It now rests for up to seven times as long as a pass took, and still reads everything in each quarter of an hour. One decoder now checks all of a batch's totals, which had been 4%. Neither was timed alone.
+
+### With the other roles' new paths
+
+*Quiet*, in three runs each, before those last two changes. The second column had the replicas [linger](shared-syncs.md) for taps that send in the same round, as vaults do for gateways. **That gained nothing, and was dropped.** The likely reason is that a round's frames are confirmed and hashed at different times, so that they reach a replica over more than a millisecond.
+
+| Cores | As it is | Lingering |
+|---|---|---|
+| Replicas, at 500 a second | 0.54, 0.55, 0.58 | 0.54, 0.58, 0.53 |
+| All roles, with the model | 2.00, 2.01, 2.16 | 1.95, 2.13, 1.93 |
+| Replicas, at 40,000 (two runs) | 1.15, 1.22 | 1.28, 1.14 |
+| Vaults | 2.14, 1.59 | 1.57, 1.55 |
+| All roles, idle | 0.92, 0.93, 0.98 | 0.91, 0.89, 0.88 |
+| Idle, with epochs of five minutes | 0.59, 0.58, 0.59 | 0.52, 0.54, 0.54 |
+
+Lingering does nothing in an idle cluster, so the last two rows show the noise.
+At 500 a second, nearly half of the whole is thus what an idle cluster takes. Of a replica, the loop that takes batches is then 27%, and of a tap the lane's writer is 25%. Rounds are already 16 ms long.
+
 ### Not built
 
 | Idea | Why not |
@@ -51,7 +69,7 @@ That is about 6%, and the ranges overlap. The vaults, which had not changed, var
 
 ## An idle cluster
 
-*Quiet*, it took 0.99, 1.00 and 1.13 cores before these changes, and 0.86, 1.06 and 1.01 after the first of them. The 0.5 that we had quoted is for long epochs: on the fake clock, an idle minute takes 13 s with epochs of five minutes, and 24 s with epochs of 5 s.
+*Quiet*, it took 0.99, 1.00 and 1.13 cores before these changes, and 0.86, 1.06 and 1.01 after the first of them. With epochs of five minutes it takes 0.5 to 0.6. On the fake clock, an idle minute takes 13 s with epochs of five minutes, and 24 s with epochs of 5 s.
 
 **We guessed that the scheduler spins, and that `Saved` is most of it. Neither is so.** The threads run 10,500 times a second, for 95 µs each, on cold caches. No function of ours has 6%.
 

@@ -29,7 +29,8 @@ const (
 	// The scrubber rehashes all stored records and blobs, again and again, to find damage early (incarnation.scrub).
 	scrubRate  = 16 << 20         // bytes a second, which covers the receipt window at full load in a quarter of an hour
 	scrubStep  = 256 << 10        // bytes read at once, few enough that no batch has to wait for them
-	scrubEvery = 10 * time.Second // the pause between passes
+	scrubEvery = 10 * time.Second // the least pause between passes
+	scrubPass  = 15 * time.Minute // a store that is read in less time than this rests for the remainder, or for seven times as long
 )
 
 // Run checks the disk, catches up and serves, until ctx ends. After a failure of the disk that
@@ -124,7 +125,10 @@ func (s *Store) runIncarnation(running context.Context) error {
 		return nil
 	})
 	repeat(time.Duration(s.staggered(int64(scrubEvery))), func() error {
+		began := time.Now()
 		inc.scrub(ctx, rate.NewLimiter(scrubRate, scrubStep))
+		took := time.Since(began)
+		sleep.For(ctx, min(7*took, scrubPass-took))
 		return nil
 	})
 	workers.Wait()

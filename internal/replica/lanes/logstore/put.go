@@ -3,8 +3,8 @@ package logstore
 import (
 	"errors"
 	"fmt"
-	"slices"
 
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
@@ -163,12 +163,15 @@ func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *wire.Head) error 
 	if err != nil {
 		return err
 	}
-	for data := range slices.Chunk(grow.data, wire.RecordSize) {
-		r, err := tile.ParseRecord(data)
-		if err != nil || r.Size > maxOutput || known && r.Totals != totals.After(&r) {
-			return ErrBadRecords
+	check := func(c *canon.Coder) {
+		for r := new(wire.Record); c.More(); totals, known = r.Totals, true {
+			*r = wire.Record{}
+			r.Code(c)
+			c.Require(r.Size <= maxOutput && (!known || r.Totals == totals.After(r)), "wrong totals")
 		}
-		totals, known = r.Totals, true
+	}
+	if canon.Decode(grow.data, check) != nil {
+		return ErrBadRecords
 	}
 	if head.Size > tree.Size() {
 		return nil
