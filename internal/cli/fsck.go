@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -108,16 +109,7 @@ func (c fsckCmd) checkOtherFiles(a *wire.Accord) (rows []fsckRow) {
 		_, err := config.LoadAccord(filepath.Join(c.Data, name))
 		return err
 	})
-	check("records", lanewriter.UnsealedFile, func(_ string, data []byte) error {
-		n := int64(len(bytes.TrimRight(data, "\x00"))) // Zeros are written ahead.
-		for _, length := range lanewriter.Entries(data) {
-			n -= length
-		}
-		if n > 0 {
-			return fmt.Errorf("its last %d bytes cannot be read", n)
-		}
-		return nil
-	})
+	check("records", lanewriter.UnsealedFile, func(_ string, data []byte) error { return checkUnsealed(data) })
 	check("clock", "ticks", func(_ string, data []byte) error {
 		if _, sound := ledgertime.Decode(data, a.ID()); !sound {
 			return node.ErrDamaged
@@ -181,4 +173,27 @@ func texts(errs ...error) []string {
 		}
 	}
 	return out
+}
+
+// checkUnsealed checks a tap's copy of its records. That is written over zeros, so the first entry that cannot be read has
+// a sector of zeros if it is only the end, or a write that a power cut has torn.
+func checkUnsealed(data []byte) error {
+	const sector, header = 512, 8
+	var at int64
+	for _, length := range lanewriter.Entries(data) {
+		at += length
+	}
+	size, end := int64(len(data)), at+header
+	if end <= size {
+		end += int64(binary.BigEndian.Uint32(data[at:]))
+	}
+	for from := at; from < min(end, size) && (end <= size || from == at); from += sector - from%sector {
+		if len(bytes.Trim(data[from:min(from+sector-from%sector, size)], "\x00")) == 0 {
+			return nil
+		}
+	}
+	if at < size {
+		return fmt.Errorf("its last %d bytes cannot be read", size-at)
+	}
+	return nil
 }

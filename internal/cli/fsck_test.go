@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/config"
@@ -39,4 +43,28 @@ func TestFsckJudgesTheFoldersOfOtherRoles(t *testing.T) {
 	opening := filepath.Join(c.Data, "openings", fmt.Sprintf("0000000001-%x", sha256.Sum256([]byte("blob"))))
 	want(5, os.Mkdir(filepath.Dir(opening), 0o700), os.WriteFile(opening, []byte("blob"), 0o600))
 	want(6, os.WriteFile(opening, []byte("blot"), 0o600))
+}
+
+func TestFsckTellsATapsTornWriteFromDamage(t *testing.T) {
+	body := append([]byte{0, 0, 0, 0, 0, 0, 0, 8, 0}, bytes.Repeat([]byte{1}, 2048)...) // no start, no head, and records
+	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(body))), crc32.ChecksumIEEE(body))
+	entry = append(entry, body...)
+	file := func() []byte { return slices.Concat(entry, entry, make([]byte, 4096)) }
+	if checkUnsealed(entry) != nil || checkUnsealed(file()) != nil {
+		t.Error("a sound file fails")
+	}
+	for at := len(entry); at < 2*len(entry); at += 512 - at%512 {
+		torn := file()
+		clear(torn[at : at+512-at%512])
+		if err := checkUnsealed(torn); err != nil {
+			t.Errorf("with the sector at %d unwritten: %v", at, err)
+		}
+	}
+	for at := range len(entry) {
+		damaged := file()
+		damaged[at] ^= 1
+		if checkUnsealed(damaged) == nil {
+			t.Errorf("a flipped bit at %d passes", at)
+		}
+	}
 }
