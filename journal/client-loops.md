@@ -72,4 +72,4 @@ At 1,400 a second, a fifth of a tap goes to waking each millisecond and writing 
 ## Tests that were replaced
 
 The tests of the probe and of the writers' queues went with that code. `loops_test.go` checks the same promises of the loops: first tokens first, one write for each release, and a thread left free. It adds the number of polls, and a flood on one thread.
-The tests of stalled uploads and of the second thread keep their cases, and drive the new code. No test that speaks to the server through a socket changed.
+The tests of stalled uploads and of the second thread keep their cases, and drive the new code. The second now accepts any number above one, since a tap that falls behind gets more than two. No test that speaks to the server through a socket changed.

@@ -23,6 +23,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/openaiclient"
+	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
@@ -455,6 +456,9 @@ func FuzzFrames(f *testing.F) {
 
 // No limit of the server's counts a stream that has been reset, and its connection may be read only slowly for a long time.
 func TestStreamsThatWereResetKeepNothingOfTheirBodies(t *testing.T) {
+	if longtest.Race() {
+		t.Skip("pools then drop a quarter of their buffers, and the heap would count that garbage")
+	}
 	s := newStage(t, api.Options{})
 	var frames bytes.Buffer
 	flood := &framedClient{Framer: http2.NewFramer(&frames, nil)}

@@ -239,16 +239,14 @@ func (s *server) poll() {
 		}
 		w.uploading = false
 		reading = (s.readers.open() || reading) && s.readers.work(w)
-		if unfinished++; !reading {
+		unfinished++
+		if !reading {
 			unfinished = 0
 		} else if unfinished%fallingBehind == 0 {
-			threads.Behind()
+			threads.Behind() // A starved process uses too little time to be given threads for that.
 		}
 		switch rest := slice - time.Since(now); {
 		case reading || busy && rest < shortestBreak:
-			if s.readers.lag() > tolerableLag { // A starved process uses too little time to be given another thread for that.
-				threads.BeforeLongTask()
-			}
 			sleep.Precisely(shortestBreak)
 		case busy && !w.uploading: // An upload stops when the kernel's buffer is full.
 			sleep.Precisely(rest)

@@ -19,16 +19,16 @@ func TestATapThatIsBehindItsClientsGetsASecondThread(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	running.Go(func() { threads.Follow(ctx, 1, func() time.Duration { return 0 }) })
-	await := func(count int) {
-		for ; runtime.GOMAXPROCS(0) != count; time.Sleep(time.Millisecond) {
+	await := func(several bool) {
+		for ; runtime.GOMAXPROCS(0) > 1 != several; time.Sleep(time.Millisecond) {
 			if ctx.Err() != nil {
-				t.Fatalf("it runs %d threads, not %d", runtime.GOMAXPROCS(0), count)
+				t.Fatalf("it still runs %d threads", runtime.GOMAXPROCS(0))
 			}
 		}
 	}
-	await(1)
+	await(false)
 	s := newServer(nil, Options{})
 	flood := newFlood(s, 100)
 	defer flood.stop()
-	await(2)
+	await(true)
 }

@@ -2,7 +2,6 @@ package sleep
 
 import (
 	"os"
-	"sync"
 	"syscall"
 	"time"
 
@@ -12,7 +11,8 @@ import (
 // An alarm is a timerfd. Go's runtime waits for it in the network poller, as it does for a socket, so the
 // wait is not rounded to milliseconds.
 type alarm struct {
-	file syscall.RawConn // its finalizer closes the descriptor once the pool has dropped the alarm
+	file *os.File
+	raw  syscall.RawConn
 	step func(uintptr) bool
 	wait time.Duration // for which it has yet to be set, or 0
 	err  error
@@ -29,7 +29,8 @@ func (a *alarm) set(fd uintptr) (done bool) {
 	return a.err != nil
 }
 
-var alarms sync.Pool
+// alarms has those that are free. A [sync.Pool] may drop them faster than the collector closes them.
+var alarms = make(chan *alarm, 64)
 
 // usualSlack is the kernel's default timer slack: how late it may end a thread's sleep.
 const usualSlack = 50 * time.Microsecond
@@ -42,20 +43,27 @@ func withKernelTimer(d time.Duration) bool {
 	// time every thread does, except the monitor, which never runs this code.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0, 0, 0)
 
-	a, _ := alarms.Get().(*alarm)
-	if a == nil {
+	var a *alarm
+	select {
+	case a = <-alarms:
+	default:
 		fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 		if err != nil {
 			return false
 		}
-		a = new(alarm)
-		a.file, _ = os.NewFile(uintptr(fd), "alarm").SyscallConn() // fails only for a nil file
+		a = &alarm{file: os.NewFile(uintptr(fd), "alarm")}
+		a.raw, _ = a.file.SyscallConn() // fails only for a nil file
 		a.step = a.set
 	}
 	a.wait = d
-	if a.file.Read(a.step) != nil || a.err != nil {
+	if a.raw.Read(a.step) != nil || a.err != nil {
+		a.file.Close()
 		return false
 	}
-	alarms.Put(a)
+	select {
+	case alarms <- a:
+	default:
+		a.file.Close()
+	}
 	return true
 }
