@@ -55,7 +55,7 @@ So we counted those, with `valgrind --tool=cachegrind`:
 | Building codes | 31 | 6 | A code has room for every byte, and lasts for later blocks |
 | **All** | **215** | **155** | |
 
-At 40,000 a second a gateway then took 186 to 202 µs for each request in fifteen trials, against 195 to 197 in three with the first version. Much else changed between those, so they show no gain of this step by itself. Shards were 0.64 of the text, against 0.69 with DEFLATE.
+**By itself that saves 13 to 25 µs a request.** On a quiet machine at 20,000 a second, one build took 224, 219 and 211 µs in its gateways, and 249, 239 and 224 when set to DEFLATE. Shards were 0.64 of the text and not 0.68, and the vaults took 5 to 10 µs less.
 
 ## What we did not build
 

@@ -38,11 +38,23 @@ Each link also keeps a goroutine that sends to its tap. We had meant to send fro
 | 16 ms for a light load | At 500 a second the four roles took 1.9 cores and not 2.3 to 2.4. But the median went from 10 to 14, and the p99 from 16 to 24. Taken back, since the aim of 1.2 added cores was still far off |
 | Longer as soon as a queue is as long as a round | Too eager. A calm link in `distance` had 210 to 240 frames a second and not 250, probably since a tap's report of one stall counted for a second. At 40,000 a second rounds stayed near 8 ms, whether we set 4, 6 or 8, and were at times 16 |
 | **From one and a half rounds, after averaging again** | Chosen |
-| **6 ms under a heavy load** | Chosen, from a prototype's figures |
+| **6 ms under a heavy load** | Chosen: see below |
+
+At 40,000 a second, three trials of 5 s each. The first run's host stole up to 1.5 cores. Queues lengthened some rounds in every row.
+
+| Rounds under a heavy load | Gateway | Frames a second | Median | p99 |
+|---|---|---|---|---|
+| 8 ms | 175, 193, 195 | 650, 940, 1,000 | 34 with a fifth unanswered, 22, 17 | 1,650, 251, 35 |
+| **6 ms** | 198, 195, 190 | 1,200, 1,100, 1,120 | 17, 17, 16 | 32, 43, 33 |
+| 6 ms, and early frames | 203, 197, 192 | 1,090, 1,250, 1,190 | 18, 15, 15 | 41, 33, 35 |
+| 4 ms, and early frames | 196, 195, 201 | 820, 1,550, 1,490 | 23, 15, 16 | 69, 37, 40 |
+
+The row for 8 ms came first in each run, which may have cost it. So the round's length decides little here. The aim of 180 µs is missed. In an earlier profile at this rate the stand-in took 105, and compression was half of the rest.
 
 Two smaller faults were found by reading. A tap's average of its commits began at 0, which a gateway took for the quickest possible. And one measurement, made by a thread that had been put aside, could set the quickest wait for minutes. It now falls by at most an eighth at a time.
 
 With 64 links and 2,000 requests a second on a busy machine, one run each, the median was 12.6 against 19.2 before all these changes, and the p99 60 against 97.
+**With 64 links, the quiet machine did not carry 20,000 a second** in nine trials of 4 s, after 2 s of warming up. The median was 130 to 1,290 ms, whether rounds began at 4, 6 or 8. They grew to about 14, and the four roles took 21 cores. Frames were confirmed in 8 to 10 ms, so the wait was elsewhere. We did not find where, nor run the earlier build so.
 
 Rounds add no channel. A gateway could always choose when its frames leave, and a tap counts that at `link.FrameRate`, which the shortest round stays under.
 
