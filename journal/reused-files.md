@@ -59,6 +59,8 @@ These are from a quiet VM of 32 EPYC cores, at 20,000 requests a second on eight
 
 So it saves bytes and time. What it saves of the processor is within the noise. A vault reuses nothing until it has pruned, which takes over an hour under the default `hold`.
 
+The benchmark first reported 1.2 stored for each new byte. It followed files by name, and so counted each once more as a spare. Without that, a trial of 20 s at that rate stored 0.67, of which 0.66 was shards.
+
 ## Tests
 
 `TestAFailureAtEveryWriteToReusedFilesLosesNothingAndRevivesNothing` fails each call in turn, and then loses power, keeping random sectors and names. With one key for all files it finds an old segment in a new file, and with no mask it finds old shards in a spare.

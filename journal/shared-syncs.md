@@ -24,6 +24,15 @@ These are from the runs in [reused-files](reused-files.md#what-it-gains), with t
 
 The last row also has the gateway's [new rule for silence](silent-vaults.md), which costs a vault nothing. We had guessed at a fifth of the vault for lingering, and got a twentieth. Under load the two gateways often finish encoding more than a millisecond apart, and a sync is less of a pass than it is when bytes are few.
 
+Large requests have a loop of their own, which lingers too. With and without both, in three later pairs of runs:
+
+| | µs a request, without | With | Syncs/s, without | With |
+|---|---|---|---|---|
+| 1,875 agents' calls a second | 1,609, 1,194, 1,075 | 1,198, 1,005, 1,069 | 655, 682, 692 | 438, 444, 451 |
+| 64 links and 16 gateways, at 10,000 a second | 198, 213, 209 | 194, 209, 218 | 324, 344, 350 | 251, 346, 335 |
+
+So it gains nothing with many gateways on one machine. We suppose that their messages are spread over more than a millisecond there.
+
 ## Where the rest goes
 
 At 20,000 a second, in percent of a vault:

@@ -25,6 +25,19 @@ Three details were settled on paper.
 - A quiet of over 250 ms is not remembered. It was an outage, and must not slow the reaction to the next.
 - Only the stream of frames counts. Large requests' syncs vary too much, and a recipe that is given up is stored whole, at 25 times its size. Once a vault is silent on frames, large requests leave it too.
 
+## On real processes
+
+Two builds that differed only in the constant ran side by side, on ten cores each of one VM, three times: `tapseal bench --distance --rate 200 --fault rack --duration 6s --interrupt`. The host took 0.4 to 0.5 cores from each in the last two runs.
+
+| | Slowest first token, ms | p99 | Shards for each new byte |
+|---|---|---|---|
+| 250 ms | 271, 278, 278 | 247, 219, 253 | 1.81, 1.84, 1.81 |
+| **40 ms** | **57, 102, 70** | 45, 70, 52 | 1.76, 1.88, 1.85 |
+
+In the run that gave 102, a third cluster with no fault had 112.
+
+To look for false alarms, we ran 700 requests a second, a fifth of them agents', on four cores of a machine whose load was over 120. Retaining took 14 ms in the mean, and up to 64 or 128 at p99. Neither of two runs wrote a twin. With no fault, at 250 a second across the network, both builds stored 0.91.
+
 ## One timer
 
 Each segment had a timer of its own, which fired every 10 ms, nearly always for nothing. A gateway now has one. Each block was also copied in case it needed a twin. A twin is now made from the shards, which are kept anyway.
