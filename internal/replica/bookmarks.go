@@ -122,7 +122,7 @@ func (g *guard) settleOwed() error {
 	if err != nil {
 		return err
 	}
-	lost, settled := state.SettleOwed(g.self.Name, size, func(id wire.LaneID) bool { _, all := g.broughtBack.Load(id); return all })
+	lost, settled := state.SettleOwed(g.self.Name, size)
 	if err := g.saveOwn(lost...); err != nil {
 		return err
 	}

@@ -38,7 +38,6 @@ type guard struct {
 
 	exposed      sync.Map      // the lanes whose taps have said, since the last bookmark, that their disks are failing
 	newlyExposed chan struct{} // rung if that bookmark does not say so
-	broughtBack  sync.Map      // the lanes of which a tap that kept running has sent again all that it had committed
 }
 
 func newGuard(b *base) *guard {

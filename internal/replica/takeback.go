@@ -43,7 +43,7 @@ func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords
 		size := state.SizeToTakeBack(claim, k.Committed, k.Size)
 		noteIfWhole := func() {
 			if k.Live && state.AwaitsRecords(tap) && r.laneSize(id) >= k.Size {
-				r.guard.broughtBack.Store(id, nil)
+				r.change(func(state rules.State) kv.Txn { return state.NoteResent(id, k.Size) })
 			}
 		}
 		if size == 0 || r.lanes.HasAtLeast(id, size) {

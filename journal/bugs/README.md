@@ -160,6 +160,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A lying replica could hide a second genesis that only vaults remembered](liar-hides-a-second-genesis-from-vaults.md)
 - [Restoring every replica and tap by two seconds lost records, and still passed](short-restore-passes.md)
 - [A record that no client had got was reported as lost](unreleased-record-called-lost.md)
+- [A lane that had been sent again whole was reported as lost](restart-forgets-a-resent-lane.md)
 - [A restored tap was convicted of a fork, if the proof came before its explanation](fork-dated-before-the-second-claim.md)
 - [A restore lost an order, a note or an exhibit that had just been confirmed](restore-loses-confirmed-facts.md)
 - [Three replicas on copies of their last seconds decided a slot again](three-old-copies-decide-again.md)

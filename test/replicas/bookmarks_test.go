@@ -526,3 +526,30 @@ func TestRetiringARestoredTapHidesNoLostRecords(t *testing.T) {
 		}
 	})
 }
+
+// The tap's disk had failed, but the tap kept running, and has sent everything again. The site then restarts before the
+// replicas' next tick.
+func TestARestartForgetsNoLaneThatARunningTapHasSentAgain(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=15s", "--policy=probe=1000h")
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll("replica")
+		time.Sleep(2 * time.Second)
+		c.HangDisk("tap-0")
+		answers := c.Chat(1)
+		time.Sleep(400 * time.Millisecond)
+		answers = append(answers, c.Chat(1)...)
+		restore()
+		c.MendDisk("tap-0")
+		c.Restart("replica")
+		waits := func(name string) bool { return c.Ready(name) != nil }
+		for i := 0; i < 1000 && slices.ContainsFunc(c.Names("replica"), waits); i++ {
+			time.Sleep(5 * time.Millisecond)
+		}
+		c.Restart("replica", "tap")
+		c.WaitClosed(1)
+		c.WantSealed(answers...)
+		c.wantNoRecordsLost("every record is there")
+	})
+}

@@ -109,6 +109,11 @@ func (s State) noteFound(sizes map[wire.LaneID]uint64) (change kv.Txn) {
 			change.DeletePrefix = append(change.DeletePrefix, foundSizes.at(id).name)
 		}
 	}
+	for _, id := range resentSizes.lanes(s) {
+		if s.hasEnded(id) && !owed.at(id).exists(s) {
+			change.DeletePrefix = append(change.DeletePrefix, resentSizes.at(id).name)
+		}
+	}
 	for _, id := range s.OpenLanes() {
 		change.Put = append(change.Put, foundSizes.at(id).entry(sizes[id]))
 	}
@@ -207,6 +212,15 @@ func (s State) lacksRecords(end recovery.LaneEnd, size func(wire.LaneID) uint64)
 	return held < end.Size || !slices.ContainsFunc(s.claims(end.Lane), tagged)
 }
 
+// NoteResent returns the change that notes that a tap which has kept running has sent a whole lane again. The note has
+// the size, so that a disk which is put back later excuses no later records with it.
+func (s State) NoteResent(id wire.LaneID, size uint64) (change kv.Txn) {
+	if size <= resentSizes.at(id).get(s) {
+		return change
+	}
+	return put(resentSizes.at(id).entry(size))
+}
+
 // MayOweRecords reports false if [State.SettleOwed] would have nothing to do.
 func (s State) MayOweRecords() bool {
 	for end := range owed.values(s) {
@@ -218,13 +232,13 @@ func (s State) MayOweRecords() bool {
 }
 
 // SettleOwed returns the named replica's measurements of the records that nobody can bring back any more, and the change
-// after which they are owed no longer. whole reports whether a lane's tap has kept running, and has sent all of it again.
-func (s State) SettleOwed(replica string, size func(wire.LaneID) uint64, whole func(wire.LaneID) bool) (lost []wire.Fact, change kv.Txn) {
+// after which they are owed no longer.
+func (s State) SettleOwed(replica string, size func(wire.LaneID) uint64) (lost []wire.Fact, change kv.Txn) {
 	for end := range owed.values(s) {
 		if end.settledIn > 0 || s.AwaitsRecords(end.Lane.Tap) || s.LacksAReplica() {
 			continue
 		}
-		if end.Exposed && !whole(end.Lane) || s.lacksRecords(end.LaneEnd, size) || s.isDisplaced(end.Lane) {
+		if end.Exposed && resentSizes.at(end.Lane).get(s) < end.Size || s.lacksRecords(end.LaneEnd, size) || s.isDisplaced(end.Lane) {
 			lost = append(lost, s.measureLostRecords(end.Lane, end.Epoch, replica)...)
 		}
 		change.Put = append(change.Put, owed.at(end.Lane).entry(debt{end.Debt, s.LastSealed() + 1}))
