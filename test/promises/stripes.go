@@ -3,7 +3,10 @@
 package promises
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -11,8 +14,8 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"regexp"
 
-	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/test/promises/verify"
 )
 
@@ -89,7 +92,7 @@ func (c *census) take() inventory {
 				return nil
 			}
 			data, _ := os.ReadFile(path)
-			for _, s := range scanShards(store.Unmask(filepath.Base(path), data)) {
+			for _, s := range scanShards(unmask(filepath.Base(path), data)) {
 				if limit, known := c.limits[s.segment]; !known || s.limit < limit {
 					c.limits[s.segment] = s.limit
 				}
@@ -103,6 +106,18 @@ func (c *census) take() inventory {
 		})
 	}
 	return found
+}
+
+var maskKey = regexp.MustCompile(`^\d+-([0-9a-f]{32})`)
+
+// unmask undoes, in place, the AES-CTR mask of a file whose name has a key.
+func unmask(name string, data []byte) []byte {
+	if match := maskKey.FindStringSubmatch(name); match != nil {
+		key, _ := hex.DecodeString(match[1])
+		block, _ := aes.NewCipher(key)
+		cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(data, data)
+	}
+	return data
 }
 
 // confirmed returns the stripes that now have enough shards to have been confirmed.
