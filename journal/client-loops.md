@@ -66,6 +66,7 @@ At 1,400 a second, a fifth of a tap goes to waking each millisecond and writing 
 - **Handshakes first paused after each step,** for three times its length. Each pause also cost a wait for a thread. Under every flood at once, with a schedule, probes timed out and an honest standing was unconfirmed. The pause is now owed by the clock.
 - **Then they were served in order, and waited in the kernel.** One address's burst of 2,000 kept another's connection waiting for up to 3 s, where the old server took 0.24. Connections are now accepted at once, and addresses take turns: 68 ms.
 - **A quarter of the threads was too much for them.** A tap runs about three threads for each core that it uses. On one core, at 12,000 requests a second, handshakes took 44% of a profile, clients opened 7,400 connections, and answers took 6 s. With a quarter of one thread, and no profiler, 14,000 a second took 1,800 connections and 33 ms at p99.
+- **That quarter then shut out probes which shared a flood's address,** as they do behind a balancer that hides its clients. Under every flood at once, an honest standing was unconfirmed again. Abandoned handshakes are now not charged, the limit holds only while light requests wait, and steps run for 4 ms between breaks. To accept 256 between breaks, and not 32, made it worse: abandoned connections filled every place.
 - **A flood made itself look late.** The tap refuses requests that have waited long, and a pipelined request counted its predecessors' waits. Eight connections thus had an eighth of others' requests refused.
 - [Reset streams kept their buffers.](bugs/reset-streams-keep-their-buffers.md)
 

@@ -12,9 +12,10 @@ import (
 // message. That is a step.
 //
 //   - Addresses take turns, so that one which floods the server keeps neither probes nor a balancer's checks waiting.
-//   - After a slice of steps there is a break, as there is for a loop.
-//   - While requests are waiting to be read, steps get only a quarter of one thread. Clients whose answers are late open
-//     more connections, and their handshakes would make the answers later still.
+//   - After four slices of steps there is a break, as there is for a loop.
+//   - While light requests are waiting to be read, steps get only a quarter of one thread. Clients whose answers are late open
+//     more connections, and their handshakes would make the answers later still. Neither a flood of heavy requests nor
+//     an abandoned handshake counts, or probes that share a flood's address would wait until they failed.
 
 // handshakeTurns is safe for concurrent use, and its zero value is ready.
 type handshakeTurns struct {
@@ -75,7 +76,7 @@ func (t *handshakeTurns) end(took time.Duration, behind bool) {
 		t.paid = t.paid.Add(4 * took)
 	}
 	t.unbroken += took
-	if owed := t.paid.Sub(now); owed > 0 || t.unbroken >= slice {
+	if owed := t.paid.Sub(now); took > 0 && (owed > 0 || t.unbroken >= 4*slice) {
 		t.unbroken = 0
 		t.mu.Unlock()
 		sleep.Precisely(max(owed, shortestBreak))

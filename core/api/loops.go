@@ -179,16 +179,17 @@ func (k *crew) waiting() int64 {
 	return int64(k.len())
 }
 
-// lag returns the longest that a connection has been waiting for its turn to read.
-func (k *crew) lag() (longest time.Duration) {
+// lag returns the longest that a connection has been waiting for its turn to read, in the first queue and in either.
+func (k *crew) lag() (first, either time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	var lags [len(k.queues)]time.Duration
 	for i := range k.queues {
 		if q := &k.queues[i]; q.len() > 0 {
-			longest = max(longest, time.Since(q.entries[q.taken].since))
+			lags[i] = time.Since(q.entries[q.taken].since)
 		}
 	}
-	return longest
+	return lags[0], max(lags[0], lags[1])
 }
 
 // A queue holds connections in the order of their arrival, and reuses its memory.

@@ -225,8 +225,9 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	go s.stalls.run(serving, &s.readers)
 	go s.dismissStranded(serving)
 	go s.awaitBackend(ctx)
-	for n := 1; ; n++ {
-		if n%32 == 0 { // about a slice of work
+	for work := 0; ; work++ {
+		if work >= 256 { // about a slice, if those that are kept count eightfold
+			work = 0
 			sleep.Precisely(shortestBreak)
 		}
 		accepted, err := l.Accept()
@@ -241,6 +242,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 			return err
 		}
 		if c := s.newConn(accepted); c != nil {
+			work += 7
 			running.Add(1)
 			c.closeAt(serving, running.Done)
 			running.Go(c.open)

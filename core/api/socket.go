@@ -49,6 +49,7 @@ type socket struct {
 	stepBegan   time.Time     // zero unless it has a turn: see handshakes.go
 	awaited     time.Duration // for how long the handshake has waited for the client
 	stepped     bool          // it has had a turn
+	abandoned   bool          // its client left before that was given
 	handshaking bool
 	asksHealth  bool   // in the clear, where a handshake was due
 	ahead       []byte // what was read for the handshake, and TLS has yet to take
@@ -145,7 +146,8 @@ func (s *socket) readStep() error {
 	s.awaited += time.Since(began)
 	s.server.handshakes.begin(handshakeLine{s.place.address, s.stepped})
 	s.stepBegan, s.stepped = time.Now(), true
-	if s.wasReset() {
+	s.abandoned = s.wasReset()
+	if s.abandoned {
 		return net.ErrClosed
 	}
 	s.ahead, s.asksHealth = message[:n], s.asksHealth || bytes.HasPrefix(message[:n], []byte("GET /health "))
@@ -155,7 +157,12 @@ func (s *socket) readStep() error {
 // endStep ends the step of a handshake, if one has begun.
 func (s *socket) endStep() {
 	if !s.stepBegan.IsZero() {
-		s.server.handshakes.end(time.Since(s.stepBegan), s.server.readers.lag() > 2*slice)
+		took := time.Since(s.stepBegan)
+		if s.abandoned { // Those must leave as fast as they are accepted.
+			took = 0
+		}
+		lag, _ := s.server.readers.lag()
+		s.server.handshakes.end(took, lag > 2*slice)
 		s.stepBegan = time.Time{}
 	}
 }
@@ -218,6 +225,7 @@ func refuseIfGone(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		n, _, err := syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK)
 		return err == nil && n == 0 || err == syscall.ECONNRESET
 	})
+	s.abandoned = gone
 	if gone || s.closed.Load() { // A socket that the server has closed cannot be asked.
 		return nil, net.ErrClosed
 	}

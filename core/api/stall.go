@@ -24,7 +24,8 @@ type stallClock struct {
 // run keeps the clock until ctx ends.
 func (c *stallClock) run(ctx context.Context, readers *crew) {
 	for c.look(false); sleep.Beat(ctx, sleep.Tick); {
-		c.look(readers.lag() > tolerableLag)
+		_, lag := readers.lag()
+		c.look(lag > tolerableLag)
 	}
 }
 
