@@ -41,6 +41,14 @@ So the tight limits last for half a second, and only the loose ones prolong over
 **We had blamed the onset on the rule, and much of it was the tap's threads.** A step from nothing to 40,000 a second, which the cluster carries, had 3 to 4% refused, and 10% with cores stolen.
 A quiet tap runs one thread, and took a third of a second to get more. Its loop now asks for them after 6 ms.
 
+## What is still missed
+
+The last two changes were not timed at 80,000 a second: that run outlasted its time limit. The refusals' p99 was far above the aim of 20 ms in every run.
+
+`TestATapThatIsShortOfProcessorTimeRefusesAtOnce` still fails. It sends 20,000 a second for 2 s to a tap with one thread. On the quiet machine about 2,200 were answered and 38,000 refused,
+and the answers' p99 was 1,339, 813 and 378 ms. We infer that refusing and handshakes nearly fill that thread, so that the clients' queue from the onset drains slowly.
+At 12,000 a second on one busy core, an earlier form of the rule answered 8,800 a second with a p99 of 147 ms. A cheaper refusal is the next thing to try.
+
 ## A gateway that lags
 
 A tap left a gateway only once it had been silent for 200 ms. One that stood still for 90 ms of every 100 kept all the traffic.
