@@ -40,6 +40,9 @@ So the undo is a copy of each exchange's progress and its encoder, made for ever
 The quota needed care. Charged when a frame is hashed, it would let an operator fill a link's quota with frames that get no record, and have the refusals
 counted against clients. With a refund, a frame that is held back could exceed the quota's burst. So hashing only asks how much room there is for padding, and the append charges all.
 
+One thing does show before the word: the frame's encoding is charged to the answers' memory, since it is really held. Near that limit it can have another client's long answer cut.
+The undo refunds it, which at first it did not. It is no new channel where channels are counted: under a release schedule nothing is encoded or charged before the word. Without one, the operator can end any answer at will.
+
 `TestAFrameThatIsNeverRetainedLeavesNoTrace` loses a gateway at every step of 14 kinds of answer, with and without a schedule. It failed with each of the undo's four
 parts left out: the progress, the counts, the response and the encoder.
 

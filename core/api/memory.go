@@ -81,6 +81,19 @@ func (c *Call) Charge(holds int) {
 	}
 }
 
+// Charged returns the call's charge.
+func (c *Call) Charged() int { return int(c.charged.Load()) }
+
+// Refund lowers the call's charge to an earlier result of Charged, since the backend has taken back all that it added.
+func (c *Call) Refund(charged int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if less := c.charged.Load() - int64(charged); less > 0 {
+		c.charged.Store(int64(charged))
+		c.server.answerBytes.add(c.place, -less)
+	}
+}
+
 // free lets go of a call that has ended, and of which nothing more will be written. Its backend may keep it for much longer.
 func (c *Call) free() {
 	c.mu.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
@@ -112,5 +113,23 @@ func TestTextThatABackendHasReleasedIsNoLongerHeldAgainstIt(t *testing.T) {
 		}
 		openaitest.To(call).Fail(nil)
 		await(s.T, response).Body.Close()
+	})
+}
+
+func TestAPieceThatIsTakenBackHoldsNoMemory(t *testing.T) {
+	overEachProtocol(t, api.Options{MaxBytes: 1 << 20}, func(s *stage) {
+		s.post(unstreamed)
+		w := openaitest.To(await(s.T, s.calls))
+		defer w.Fail(nil)
+		var part answer.Part
+		var undo answer.Undo
+		w.Encode(nil, &part, &link.Piece{Text: bytes.Repeat([]byte("x"), 150_000), Finish: wire.Stop}, &undo)
+		w.Undo(&part, &undo)
+		s.post(unstreamed)
+		other := openaitest.To(await(s.T, s.calls))
+		defer other.Fail(nil)
+		if part.Empty() || !other.Hold(950<<10) {
+			s.Error("another call lacks the room")
+		}
 	})
 }

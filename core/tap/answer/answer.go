@@ -25,6 +25,8 @@ type client interface {
 	Unread() int
 	Fits(holds, more int) bool
 	Charge(holds int)
+	Charged() int
+	Refund(charged int)
 	ShortOfMemory() bool
 	Cut(wire.FinishReason)
 }

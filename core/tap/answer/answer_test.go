@@ -47,6 +47,8 @@ func (c *testCall) Cut(why wire.FinishReason) { c.cutFor = why }
 func (*testCall) Flush()                      {}
 func (*testCall) Fits(_, _ int) bool          { return true }
 func (*testCall) Charge(int)                  {}
+func (*testCall) Charged() int                { return 0 }
+func (*testCall) Refund(int)                  {}
 func (*testCall) ShortOfMemory() bool         { return false }
 
 func (c *testCall) take(reused []byte) output {

@@ -115,6 +115,7 @@ func (w *Writer) Encode(arena []byte, part *Part, p *link.Piece, undo *Undo) []b
 	defer w.mu.Unlock()
 	if undo != nil && w.encoder != nil {
 		undo.progress, undo.large = w.progress, !w.stream || w.holds() > wire.SmallBody
+		undo.charged = w.client.Charged()
 		undo.encoder.Take(w.encoder)
 	}
 	return w.encode(arena, part, p)
@@ -124,6 +125,7 @@ func (w *Writer) Encode(arena []byte, part *Part, p *link.Piece, undo *Undo) []b
 type Undo struct {
 	progress
 	encoder openai.Snapshot
+	charged int
 	large   bool
 }
 
@@ -141,6 +143,8 @@ func (w *Writer) Undo(part *Part, undo *Undo) {
 	if w.encoder != nil {
 		w.progress, w.withheld = undo.progress, w.withheld-len(part.bytes)
 		undo.encoder.Restore(w.encoder)
+		w.client.Refund(undo.charged)
+		w.client.Charge(w.holds())
 	}
 }
 
