@@ -70,7 +70,12 @@ At 1,400 a second, a fifth of a tap goes to waking each millisecond and writing 
 - **A flood made itself look late.** The tap refuses requests that have waited long, and a pipelined request counted its predecessors' waits. Eight connections thus had an eighth of others' requests refused.
 - [Reset streams kept their buffers.](bugs/reset-streams-keep-their-buffers.md)
 
+**What is left.** Under every flood at once on one thread, the test now takes 21 to 87 s, where the first loops took 21. Probably an upload of 8 MiB gets only 64 KiB in each round of some 500 heavy connections; we did not confirm that.
+A probe that shares a flood's address still waits behind that flood's live handshakes.
+
 ## Tests that were replaced
 
+`experiments/stockhttp2` lost its build test. It hands a connection's goroutine to `net/http`, and there is no longer one. It builds at `bab205ae`.
+
 The tests of the probe and of the writers' queues went with that code. `loops_test.go` checks the same promises of the loops: first tokens first, one write for each release, and a thread left free. It adds the number of polls, and a flood on one thread.
-The tests of stalled uploads and of the second thread keep their cases, and drive the new code. The second now accepts any number above one, since a tap that falls behind gets more than two. No test that speaks to the server through a socket changed.
+The tests of stalled uploads and of the second thread keep their cases, and drive the new code. The second now wants exactly five threads, and not two, since that is what `threads.Behind` gives a tap that falls behind. No test that speaks to the server through a socket changed.

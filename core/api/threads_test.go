@@ -11,24 +11,24 @@ import (
 )
 
 // A tap that other programs starve uses as little time as an idle one.
-func TestATapThatIsBehindItsClientsGetsASecondThread(t *testing.T) {
+func TestATapThatIsBehindItsClientsGetsMoreThreads(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	running.Go(func() { threads.Follow(ctx, 1, func() time.Duration { return 0 }) })
-	await := func(several bool) {
-		for ; runtime.GOMAXPROCS(0) > 1 != several; time.Sleep(time.Millisecond) {
+	await := func(count int) {
+		for ; runtime.GOMAXPROCS(0) != count; time.Sleep(time.Millisecond) {
 			if ctx.Err() != nil {
-				t.Fatalf("it still runs %d threads", runtime.GOMAXPROCS(0))
+				t.Fatalf("it runs %d threads, not %d", runtime.GOMAXPROCS(0), count)
 			}
 		}
 	}
-	await(false)
+	await(1)
 	s := newServer(nil, Options{})
 	flood := newFlood(s, 100)
 	defer flood.stop()
-	await(true)
+	await(5)
 }

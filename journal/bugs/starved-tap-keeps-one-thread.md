@@ -8,4 +8,4 @@ the tap looks idle, and never gets a second.
 **Fix.** While it holds steps back, it runs at least two, as every tap used to. How much of the rate that restores was
 not measured.
 
-**Test.** `TestATapThatIsBehindItsClientsGetsASecondThread`.
+**Test.** `TestATapThatIsBehindItsClientsGetsMoreThreads`.
