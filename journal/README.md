@@ -96,6 +96,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [first-baseline](first-baseline.md) | What was speed first measured against? | The first version that did the whole job. **Replaced by [baseline](baseline.md)** |
 | [baseline](baseline.md) | What is speed work measured against? | `ebf66e9f`, whose faster stand-in and generator are no gain of the audit's |
 | [last-figures](last-figures.md) | Which targets does one machine meet? | Agents' delay and storage. At 40,000 chats a second it is slower than the baseline |
+| [the-new-path-timed](the-new-path-timed.md) | Does the rebuilt path meet its targets? | No. A usual link is 5 ms quicker, but 40,000 a second add 35 ms or more, and 8 cores |
 | [shared-text](shared-text.md) | How is repeated text stored once, and kept while it is needed? | Chunks and recipes, an index that gateways share, and a floor in each vault |
 | [resumed-streams](resumed-streams.md) | How does an answer outlive its gateway or its engine? | The tap begins a second exchange with the same salts; a gateway splices two servers within one |
 | [agents-at-a-site](agents-at-a-site.md) | Why did paced agents on many machines wait a second, and store several times too much? | Renewals and twins no longer end a segment; cheap inventories; an allowance for late recipes; large frames hashed on four threads |

@@ -1,0 +1,73 @@
+# The new path, timed against `bab205ae`
+
+**The question.** Does the rebuilt path meet its targets? No row met all of its targets in three runs of three. It is quicker than `bab205ae` at 40,000 a second, and on a usual link.
+
+## Method
+
+VMs of 32 AMD EPYC cores ran nothing else. The builds took turns three times, the old one first, with new clusters each time. The new build's `tapseal bench` drove both, with `--binary`.
+Each cell has every run, in order. Times are in ms. ‡: the host withheld over half a core. In every run all samples matched, and no answer was wrong. Single receipts were not looked up with `--sealed`.
+
+## 40,000 chats a second: `f47bbef1`
+
+`--rate 40000 --duration 8s --peers nginx`. Five of the six runs were starved.
+
+| | Target | `bab205ae` | New |
+|---|---|---|---|
+| Stolen cores | | 1.92‡, 1.62‡, 1.31‡ | 1.38‡, 0.08, 0.67‡ |
+| Added, p99 | 25: missed | 5,199, 2,291, 1,027 | 184, 35, 64 |
+| Added, median | | 1,528, 136, 49 | 23, 15, 17 |
+| Lost, of 320,000 | 32: missed | 4,550, 0, 0, failed | 496, 0, 6,492, refused |
+| All servers' cores | | 18.4, 19.4, 20.2 | 17.6, 17.4, 17.2 |
+| Its bare server's | | 12.6, 12.5, 12.3 | 9.8, 9.1, 9.4 |
+| Added cores | 4: missed | 5.8, 6.9, 7.9 | 7.8, 8.3, 7.8 |
+| The same, over `bab205ae`'s bare server | | | 5.0, 4.9, 4.9 |
+| Tap, µs a request | | 226, 199, 194 | 153, 152, 151 |
+| Gateway, with the stand-in | | 243, 224, 218 | 206, 203, 201 |
+| Vaults | | 64, 41, 41 | 41, 43, 41 |
+| Replicas | | 43, 31, 31 | 33, 34, 32 |
+| Bare server | | 314, 313, 308 | 245, 229, 234 |
+| Stored for each new byte | | 0.57, 0.69, 0.73 | 0.66, 0.66, 0.68 |
+| nginx before that bare server: added cores | | 3.5‡, 3.9‡, 3.6‡ | 4.4‡, 4.4, 4.0 |
+| Its added p99 | | 21.6, 8.2, 17.1 | 4.5, 3.1, 3.0 |
+
+The bare server shares the tap's code for HTTP, and saved more cores than the audited cluster did. So the added cores did not fall, and are about twice nginx's.
+The old build was behind in every run, so its cores are not those of carrying the load. Its third audited trial was not starved, only the bare one.
+
+## One link of a fleet: `63f6a2af`
+
+`--distance`. Three rows ran side by side, with `--pin 0-9`, `10-19` and `20-29`, so they shared caches and memory. The links' trials took 10 s. The agents' took 20 s with `--interrupt`, which leaves out long answers and spoils the figures for storage.
+Nothing was lost. At most 0.45 cores were stolen from a row, in the old build's second run, and otherwise 0.14. But in the new build's first run the whole VM waited 97 s for the host's processors, and in the old one's second 49 s; the rest waited 1 to 19 s.
+
+| | Target | `bab205ae` | New |
+|---|---|---|---|
+| **A usual link, 625 a second** ||||
+| Added to the first token: median | 14: met twice | 19.8, 20.6, 17.4 | 15.0, 13.4, 13.0 |
+| p99 | 24: met once | 35.0, 66.8, 28.0 | 30.2, 24.3, 22.2 |
+| Added to the longest gap, p99 | 25: met | 18.1, 30.4, 20.7 | 17.7, 24.0, 12.5 |
+| To the whole answer | 25: met | 12.0, 19.5, 10.6 | 9.7, 10.8, 9.4 |
+| Stored for each new byte | 0.9: missed | 0.93, 0.91, 0.92 | 0.97, 0.95, 0.96 |
+| Shards alone | | 0.88, 0.88, 0.88 | 0.93, 0.92, 0.91 |
+| Added cores | | 2.49, 2.38, 2.04 | 2.83, 2.35, 2.32 |
+| Tap, µs a request | | 1,878, 1,860, 1,712 | 2,185, 1,930, 1,839 |
+| Frames a second | | 144, 141, 148 | 332, 264, 311 |
+| **The busiest, `--rate 1250`** ||||
+| First token, nothing subtracted: median | 21: missed | 30.5, 33.5, 25.0 | 35.8, 21.9, 21.6 |
+| p99 | 40: missed | 94.9, 176.9, 52.0 | 85.1, 56.8, 67.2 |
+| Added to the longest gap, p99 | 25: met | 56.6, 37.1, 3.4 | 15.9, 14.9, 17.4 |
+| To the whole answer | 25: met twice | 40.1, 105.7, 13.0 | 28.9, 11.3, 15.9 |
+| Stored for each new byte | 0.9: missed | 1.04, 1.02, 1.05 | 0.99, 0.97, 0.98 |
+| Shards alone | | 0.98, 0.98, 1.01 | 0.95, 0.96, 0.96 |
+| Added cores | | 2.78, 2.71, 2.11 | 2.90, 2.34, 2.47 |
+| **Agents' calls, `--rate 390 --agents 0.15`** ||||
+| Added to the first token: median | 19: met twice | 25.0, 26.3, 22.4 | 20.1, 18.5, 17.9 |
+| p99 | 32: met | 40.0, 91.7, 36.1 | 29.1, 31.0, 31.1 |
+| Added to the longest gap, p99 | 25: met | 6.8, 29.3, 11.2 | -2.4, 21.9, 1.5 |
+| To the whole answer | 25: met | 23.1, 33.5, 21.1 | 1.5, 16.4, 15.9 |
+| The chats among them: median | | 17.9, 18.7, 17.1 | 14.0, 13.5, 12.6 |
+| p99 | | 32.1, 65.8, 27.8 | 21.8, 19.8, 19.5 |
+
+A usual link's median fell by about 5 ms. It has twice the frames, stores 4% more, and its tap is no cheaper. On the busiest link no gain is shown at p99: the old build's best run beat all of the new one's.
+
+## Not run
+
+Paced chats on eight links, the three faults of `--distance`, agents with `--read-time`, 1,875 agents' calls a second, storage at 20,000, 500 a second, idle, overload, other APIs, and 64 links.
