@@ -68,6 +68,17 @@ Nothing was lost. At most 0.45 cores were stolen from a row, in the old build's 
 
 A usual link's median fell by about 5 ms. It has twice the frames, stores 4% more, and its tap is no cheaper. On the busiest link no gain is shown at p99: the old build's best run beat all of the new one's.
 
+## 64 links: `c947b75f`
+
+`--rate 20000 --taps 64 --duration 6s`. Both builds collapse. The new one loses nothing, but it refuses nothing either: requests wait in the generator, for up to 2.7 s at p99. We have not found why.
+
+| | `bab205ae` | New |
+|---|---|---|
+| Added at p99, ms | 6,461 (starved), 5,331, 5,310 | 2,836, 1,661, 2,263 |
+| Median | 3,350, 1,845, 2,121 | 164, 35, 88 |
+| Failed | 28,147, 2,990, 3,600 | 0, 0, 0 |
+| Added cores | 10.1, 12.7, 11.5 | 11.2, 11.3, 11.9 |
+
 ## Not run
 
-Paced chats on eight links, the three faults of `--distance`, agents with `--read-time`, 1,875 agents' calls a second, storage at 20,000, 500 a second, idle, overload, other APIs, and 64 links.
+Paced chats on eight links, the three faults of `--distance`, agents with `--read-time`, 1,875 agents' calls a second, storage at 20,000, 500 a second, idle, overload, and other APIs.
