@@ -79,6 +79,18 @@ A usual link's median fell by about 5 ms. It has twice the frames, stores 4% mor
 | Failed | 28,147, 2,990, 3,600 | 0, 0, 0 |
 | Added cores | 10.1, 12.7, 11.5 | 11.2, 11.3, 11.9 |
 
+## Paced chats on eight links: `197b05c4`
+
+`--pace 50 --rate 2500`, over HTTP/1.1, for 6 s with `--interrupt` and epochs of 4 s.
+
+| | Target | `bab205ae` | New |
+|---|---|---|---|
+| Added at p99, ms | 25: met twice | 27.9, 41.5 (starved), 23.2 | 21.6, 25.3, 24.2 |
+| All cores | | 15.5, 15.6, 14.6 | 14.5, 14.9, 14.9 |
+| Added cores | | 7.5, 7.4, 6.9 | 5.3, 6.2, 6.3 |
+
+A token costs a tap about 19 µs in both builds. Over half of the fall in added cores is no gain: the new bare server is dearer when paced, at 8.6 to 9.1 cores against 7.7 to 8.2.
+
 ## Not run
 
-Paced chats on eight links, the three faults of `--distance`, agents with `--read-time`, 1,875 agents' calls a second, storage at 20,000, 500 a second, idle, overload, and other APIs.
+Paced chats over HTTP/2 or at 2,000 a second, the three faults of `--distance`, agents with `--read-time`, 1,875 agents' calls a second, storage at 20,000, 500 a second, idle, overload, and other APIs.
