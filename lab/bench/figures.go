@@ -65,6 +65,9 @@ func (c *Comparison) Figures() (f Figures) {
 	if c.Sealed > 0 {
 		f.add(outcome, "sealed", "%d", c.Sealed)
 	}
+	if c.Proxy == "" {
+		t.addThreads(&f)
+	}
 	if idle {
 		return f
 	}
@@ -94,9 +97,9 @@ func (c *Comparison) Figures() (f Figures) {
 	f.add("space", "gateway_mb", "%d", t.Memory["gateway"]/1e6)
 	if frames, ok := t.Metrics["tap_commit_seconds_count"]; ok {
 		f.add("stages", "frames", "%.0f", frames/t.Plan.Duration.Seconds())
-		f.add("stages", "retain_ms", "%.1f", ms(t.Metrics.mean("gateway_retain_seconds")))
-		f.add("stages", "commit_ms", "%.1f", ms(t.Metrics.mean("tap_commit_seconds")))
+		t.addStages(&f)
 	}
+	t.addTail(&f)
 	return f
 }
 

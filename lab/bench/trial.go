@@ -15,8 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/lab/load"
 )
@@ -65,6 +63,7 @@ type Trial struct {
 	Plan     Plan                     `json:"-"`
 	Ordinary *load.GroupResult        `json:"-"` // the chats, which its methods describe; but see [Trial.Of]
 	CPU      map[string]time.Duration // by role, with "load" for the generators, after the warm-up
+	Threads  map[string]Threads       // likewise
 	Memory   map[string]int           // resident bytes by role, at the end of that period
 	Host     Conditions               // over that period
 	Stored   int64                    // bytes that the vaults gained in that period
@@ -114,9 +113,10 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (_ *Trial, err error) {
 	metrics := make(chan Metrics, 1)
 	go func() { metrics <- c.metricsUntil(ctx, end) }()
 	conditions, hostErr := p.Host.Watch(ctx, time.Until(end))
-	t := &Trial{Plan: p, CPU: map[string]time.Duration{}, Memory: map[string]int{}, Host: conditions}
+	t := &Trial{Plan: p, CPU: map[string]time.Duration{}, Threads: map[string]Threads{}, Memory: map[string]int{}, Host: conditions}
 	for pid, used := range usage(roles) {
 		t.CPU[roles[pid]] += used.cpu - before[pid].cpu
+		t.Threads[roles[pid]] = t.Threads[roles[pid]].with(before[pid], used)
 		t.Memory[roles[pid]] += used.resident
 		if roles[pid] != "load" {
 			t.Written += used.written - before[pid].written
@@ -193,27 +193,6 @@ func timeout(pace float64) time.Duration {
 		return time.Duration(5+4000/pace) * time.Second
 	}
 	return 5 * time.Second
-}
-
-// resources are what a process has used.
-type resources struct {
-	cpu      time.Duration // user and system time so far
-	resident int           // bytes now
-	written  int64         // bytes sent to disks so far
-}
-
-// usage returns the resources of those processes that still exist.
-func usage(pids map[int]string) map[int]resources {
-	used := map[int]resources{}
-	for pid := range pids {
-		if process, err := procfs.NewProc(pid); err == nil {
-			if stat, err := process.Stat(); err == nil {
-				io, _ := process.IO() // Some kernels do not count it.
-				used[pid] = resources{time.Duration(stat.CPUTime() * float64(time.Second)), stat.ResidentMemory(), int64(io.WriteBytes)}
-			}
-		}
-	}
-	return used
 }
 
 // Of returns the trial with another group in the place of Ordinary.

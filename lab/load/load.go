@@ -23,6 +23,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -120,6 +121,8 @@ type generator struct {
 	clients sync.WaitGroup
 	pools   []*pool
 
+	measuring atomic.Bool // the warm-up is over
+
 	historyMu sync.Mutex
 	history   *bufio.Writer
 }
@@ -200,6 +203,9 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	}
 	g.clients.Wait()
 	for _, p := range g.pools {
+		if chats := p.result.Groups[Ordinary]; chats != nil {
+			*p.result.link(p.url.String()) = LinkResult{chats.Total, p.lateDials.Load()}
+		}
 		result.add(p.result)
 	}
 	if g.history != nil {
@@ -228,6 +234,9 @@ func (g *generator) dispatch(orderly, unruly []*pool) {
 			case <-g.ctx.Done():
 				return
 			}
+		}
+		if a.at >= g.Warmup && !g.measuring.Load() {
+			g.measuring.Store(true)
 		}
 		if a.group == Unruly {
 			unruly[a.link].submit(a)

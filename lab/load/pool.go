@@ -40,6 +40,8 @@ type pool struct {
 	limit   int
 	dials   atomic.Uint32
 
+	lateDials atomic.Int64 // those after the warm-up
+
 	multiplexed bool // its clients speak HTTP/2
 
 	// Each pool counts for itself. With one lock for all, a thread that lost its core while counting would stop them all.
@@ -208,6 +210,9 @@ func (p *pool) dialTCP() (net.Conn, error) {
 
 // dial returns a connection, and the TCP connection under it.
 func (p *pool) dial() (outer, tcp net.Conn, err error) {
+	if p.measuring.Load() {
+		p.lateDials.Add(1)
+	}
 	tcp, err = p.dialTCP()
 	if err != nil {
 		return nil, nil, err

@@ -25,6 +25,22 @@ type Result struct {
 	Groups  map[Group]*GroupResult `json:"groups"`
 	// Collections is how often the generators collected garbage, warm-up included. Each can lengthen the latencies.
 	Collections int64 `json:"collections"`
+	// Links has an entry for each link, by its URL.
+	Links map[string]*LinkResult `json:"links,omitempty"`
+}
+
+// A LinkResult shows whether one link was slower than the rest.
+type LinkResult struct {
+	Total Latency `json:"total"` // of its chats
+	// Dials is how many connections were opened after the warm-up. Each costs both ends more than a request does.
+	Dials int64 `json:"dials"`
+}
+
+func (r *Result) link(url string) *LinkResult {
+	if r.Links[url] == nil {
+		r.Links[url] = new(LinkResult)
+	}
+	return r.Links[url]
 }
 
 // Counts says how requests ended. Sent is the sum of the other four counts.
@@ -203,8 +219,8 @@ func (r *Result) Merge(other *Result) error {
 	if skew := r.Start.Sub(other.Start).Abs(); skew > time.Second {
 		return fmt.Errorf("the runs began %v apart; give every generator the same start time", skew)
 	}
-	if slices.Contains(slices.Collect(maps.Values(other.Groups)), nil) {
-		return errors.New("a result has a null group")
+	if slices.Contains(slices.Collect(maps.Values(other.Groups)), nil) || slices.Contains(slices.Collect(maps.Values(other.Links)), nil) {
+		return errors.New("a result has a null group or link")
 	}
 	r.add(other)
 	return nil
@@ -213,6 +229,10 @@ func (r *Result) Merge(other *Result) error {
 func (r *Result) add(other *Result) {
 	r.Seconds = max(r.Seconds, other.Seconds)
 	r.Collections += other.Collections
+	for url, from := range other.Links {
+		r.link(url).Total.merge(from.Total)
+		r.link(url).Dials += from.Dials
+	}
 	for g, from := range other.Groups {
 		t := r.Group(g)
 		t.add(from.Counts)
@@ -259,7 +279,7 @@ func Merged(in io.Reader) (*Result, error) {
 }
 
 func newResult(start time.Time) *Result {
-	return &Result{Version: resultVersion, Start: start, Groups: map[Group]*GroupResult{}}
+	return &Result{Version: resultVersion, Start: start, Groups: map[Group]*GroupResult{}, Links: map[string]*LinkResult{}}
 }
 
 // Print writes the result for people.
