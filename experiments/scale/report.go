@@ -19,6 +19,8 @@ type reportCmd struct {
 	Dir      string `required:"" help:"What prepare wrote."`
 	Counters bool   `help:"Also show how fast each of the nodes' counters rose."`
 	Seconds  bool   `help:"Also show each second's p99 to the first token, and how many of its requests were lost."`
+	Where    bool   `help:"Also show where the time went: each stage's spread over the nodes, and what each kind of host did."`
+	Slowest  int    `help:"Describe this many of the links to which the audit adds most."`
 
 	Group load.Group `default:"ordinary" help:"The requests to report on, such as agents."`
 }
@@ -97,11 +99,15 @@ func (c reportCmd) Run() error {
 			if c.Seconds {
 				t.printSeconds()
 			}
+			if c.Where {
+				t.printWhere()
+			}
 			w := workload{trial.Rate, trial.Skew, s.Pace, fmt.Sprint(s.Load)}
 			if s.Bare {
 				bare[w] = t
 			} else if bare[w] != nil {
 				t.printAdded(bare[w])
+				t.printLinks(bare[w], c.Slowest)
 			}
 		}
 		if !s.Bare {

@@ -48,6 +48,7 @@ type record struct {
 	Session, Trial int
 	Host           string
 	Cores          int
+	Signature      time.Duration // how long its processor takes to make one
 	Conditions     bench.Conditions
 	Floor          floor.Waits
 	Grown          map[string]map[string]float64 // by node, how much each of its counters rose in a second
@@ -63,7 +64,8 @@ type runCmd struct {
 	Start int64  `required:"" help:"When the timetable starts, in Unix seconds. The hosts' clocks must agree within a tenth of a second."`
 	Work  string `required:"" help:"Where the nodes keep their data: use a real disk."`
 
-	printing sync.Mutex
+	printing  sync.Mutex
+	signature time.Duration
 }
 
 func readTimetable(dir string) (sessions []session, err error) {
@@ -81,6 +83,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 		return err
 	}
 	os.Setenv("TAPSEAL_CONSOLE_TOKEN", rand.Text()) // the office needs one, though nobody signs in
+	c.signature = timeSignature()
 	failures := make([]error, len(sessions))
 	var running sync.WaitGroup
 	for i, s := range sessions {
@@ -112,7 +115,7 @@ func (p *part) runs(role string) bool { return slices.Contains(p.hostsOf(role), 
 func (p *part) print(r record) error {
 	p.printing.Lock()
 	defer p.printing.Unlock()
-	r.Session, r.Host, r.Cores = p.number, p.Host, runtime.NumCPU()
+	r.Session, r.Host, r.Cores, r.Signature = p.number, p.Host, runtime.NumCPU(), p.signature
 	return json.NewEncoder(os.Stdout).Encode(r)
 }
 
@@ -300,9 +303,13 @@ func (p *part) measure(ctx context.Context, n int) error {
 // processorTime is the counter of a process's processor time, so its growth in a second is in cores.
 const processorTime = "process_cpu_seconds_total"
 
-// readCounters returns the counters of each node, and the generators' processor time as that of a node named load.
+// readCounters returns the counters of the host and of each node, and the generators' processor time as that of a node named load.
 func readCounters(m cluster.Manifest, generators []*generator) (map[string]map[string]float64, error) {
-	counters := map[string]map[string]float64{"load": {}}
+	usage, err := readUsage()
+	if err != nil {
+		return nil, err
+	}
+	counters := map[string]map[string]float64{"load": {}, wholeHost: usage}
 	for _, g := range generators {
 		if process, err := procfs.NewProc(g.Process.Pid); err == nil {
 			stat, _ := process.Stat() // zero if it has just gone
@@ -323,7 +330,7 @@ func readCounters(m cluster.Manifest, generators []*generator) (map[string]map[s
 		for line := range strings.Lines(string(text)) {
 			series, value, _ := strings.Cut(strings.TrimSpace(line), " ")
 			name, _, _ := strings.Cut(series, "{")
-			rises := strings.HasSuffix(name, "_total") || strings.HasSuffix(name, "_sum") || strings.HasSuffix(name, "_count")
+			rises := slices.Contains([]string{"total", "sum", "count", "bucket"}, name[strings.LastIndexByte(name, '_')+1:])
 			if rises && (strings.HasPrefix(name, "tapseal_") || name == processorTime) {
 				counters[node.Name][strings.TrimPrefix(series, "tapseal_")], _ = strconv.ParseFloat(value, 64)
 			}

@@ -49,3 +49,15 @@ func TestARunCountsOnlyIfEveryEpochOfItsLoadClosedWithMatches(t *testing.T) {
 		}
 	}
 }
+
+func TestAStagesQuantilesAreReadFromItsBuckets(t *testing.T) {
+	counters := map[string]float64{
+		`commit_seconds_bucket{le="0.004"}`: 50, `commit_seconds_bucket{le="0.008"}`: 90, `commit_seconds_bucket{le="0.016"}`: 100,
+		`commit_seconds_bucket{le="+Inf"}`: 100, "commit_seconds_count": 100, `other_seconds_bucket{le="0.001"}`: 1000,
+	}
+	for share, want := range map[float64]float64{0.25: 3, 0.5: 4, 0.7: 6, 0.95: 12} {
+		if got := quantile(counters, "commit", share); math.Abs(got-want) > 1e-9 {
+			t.Errorf("%v of the times are within %v ms, want %v", share, got, want)
+		}
+	}
+}
