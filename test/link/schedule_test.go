@@ -65,9 +65,14 @@ func (r *rig) serve(path, body string, gateway func(exchange)) (got served) {
 			r.t.Fatalf("%s: %v", received, err)
 		}
 		got.receipts = append(got.receipts, receipt)
-		if answer, _ := openaiclient.ReadAnswer(received); answer != nil { // It does not read every API.
-			got.texts, before = append(got.texts, string(answer.Text[before:])), len(answer.Text)
+		if path != "chat/completions" && path != "responses" || strings.Contains(body, `"logprobs"`) || strings.Contains(body, `"n":`) {
+			return // ReadAnswer knows no other API, and neither of those fields.
 		}
+		answer, err := openaiclient.ReadAnswer(received) // A stream that has yet to end may give both.
+		if answer == nil {
+			r.t.Fatalf("%s: %v", received, err)
+		}
+		got.texts, before = append(got.texts, string(answer.Text[before:])), len(answer.Text)
 	}
 	if line := resp.Header.Get(openai.ReceiptHeader); line != "" {
 		received = []byte(got.body)
