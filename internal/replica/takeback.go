@@ -40,14 +40,14 @@ func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords
 			}
 			state = r.local()
 		}
-		size := state.SizeToTakeBack(claim, k.Committed, k.Size)
-		noteIfWhole := func() {
-			if k.Live && state.AwaitsRecords(tap) && r.laneSize(id) >= k.Size {
-				r.change(func(state rules.State) kv.Txn { return state.NoteResent(id, k.Size) })
+		if k.Live && state.AwaitsRecords(tap) {
+			r.change(func(state rules.State) kv.Txn { return state.NoteLiveEnd(id, k.Size, r.laneSize(id)) })
+			if err := r.store.Sync(); err != nil {
+				return nil, err
 			}
 		}
+		size := state.SizeToTakeBack(claim, k.Committed, k.Size)
 		if size == 0 || r.lanes.HasAtLeast(id, size) {
-			noteIfWhole()
 			continue
 		}
 		if wire.Unmarshal(k.Head, head) == nil && head.Lane == id {
@@ -57,7 +57,6 @@ func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords
 			} else if err != nil || !sound {
 				continue
 			}
-			noteIfWhole()
 		}
 		if held := r.laneSize(id); k.From <= held && held < size {
 			return &pb.WantedRecords{Lane: id.Number, From: held, Size: size}, r.lanes.Err()

@@ -21,7 +21,7 @@ import (
 //  3. Records that the replica lacks. They are owed. Any that the other replicas and the tap do not bring back are lost,
 //     which gives a finding. Later bookmarks repeat what is owed, so that no change of disks meanwhile hides it.
 //     If the tap was not waiting for its own disk, what it brings back may lack its last answers. So the records are
-//     lost in any case, unless it has kept running.
+//     lost in any case, unless it has kept running for long enough to say where the lane ends.
 //
 // For example, every replica and a tap are put back by two seconds. The checkers' bookmarks say that its lane had 510
 // records, and the disks have 500. The tap has no more either, so each replica measures that records are lost.
@@ -109,9 +109,9 @@ func (s State) noteFound(sizes map[wire.LaneID]uint64) (change kv.Txn) {
 			change.DeletePrefix = append(change.DeletePrefix, foundSizes.at(id).name)
 		}
 	}
-	for _, id := range resentSizes.lanes(s) {
+	for _, id := range liveEnds.lanes(s) {
 		if s.hasEnded(id) && !owed.at(id).exists(s) {
-			change.DeletePrefix = append(change.DeletePrefix, resentSizes.at(id).name)
+			change.DeletePrefix = append(change.DeletePrefix, liveEnds.at(id).name)
 		}
 	}
 	for _, id := range s.OpenLanes() {
@@ -212,13 +212,34 @@ func (s State) lacksRecords(end recovery.LaneEnd, size func(wire.LaneID) uint64)
 	return held < end.Size || !slices.ContainsFunc(s.claims(end.Lane), tagged)
 }
 
-// NoteResent returns the change that notes that a tap which has kept running has sent a whole lane again. The note has
-// the size, so that a disk which is put back later excuses no later records with it.
-func (s State) NoteResent(id wire.LaneID, size uint64) (change kv.Txn) {
-	if size <= resentSizes.at(id).get(s) {
+// A liveEnd is where a tap that had kept running said that its lane ended, after a cold start. The lane had no more when
+// the disks went back. It is a size, so that a disk which is put back later excuses no later records with it.
+type liveEnd struct {
+	size    uint64
+	earlier uint64 // what the tap had said before, since the records that it has signed meanwhile may never come
+}
+
+func (e *liveEnd) code(c *canon.Coder) {
+	c.U64(&e.size)
+	c.U64(&e.earlier)
+}
+
+// NoteLiveEnd returns the change that notes such a tap's word, for a lane of which this replica holds so many records.
+// It must be synced before the tap's records are taken, or a restart could leave the records without it.
+func (s State) NoteLiveEnd(id wire.LaneID, size, held uint64) (change kv.Txn) {
+	last := liveEnds.at(id).get(s)
+	if size <= last.size || held < last.size {
 		return change
 	}
-	return put(resentSizes.at(id).entry(size))
+	return put(liveEnds.at(id).entry(liveEnd{size, last.size}))
+}
+
+// reachesLiveEnd reports whether this replica has a lane up to where its running tap ended it, at or beyond a bookmark's end.
+func (s State) reachesLiveEnd(end recovery.LaneEnd, size func(wire.LaneID) uint64) bool {
+	said := liveEnds.at(end.Lane).get(s)
+	return slices.ContainsFunc([]uint64{said.size, said.earlier}, func(n uint64) bool {
+		return n >= end.Size && !s.lacksRecords(recovery.LaneEnd{Lane: end.Lane, Tag: end.Tag, Size: n}, size)
+	})
 }
 
 // MayOweRecords reports false if [State.SettleOwed] would have nothing to do.
@@ -238,7 +259,7 @@ func (s State) SettleOwed(replica string, size func(wire.LaneID) uint64) (lost [
 		if end.settledIn > 0 || s.AwaitsRecords(end.Lane.Tap) || s.LacksAReplica() {
 			continue
 		}
-		if end.Exposed && resentSizes.at(end.Lane).get(s) < end.Size || s.lacksRecords(end.LaneEnd, size) || s.isDisplaced(end.Lane) {
+		if end.Exposed && !s.reachesLiveEnd(end.LaneEnd, size) || s.lacksRecords(end.LaneEnd, size) || s.isDisplaced(end.Lane) {
 			lost = append(lost, s.measureLostRecords(end.Lane, end.Epoch, replica)...)
 		}
 		change.Put = append(change.Put, owed.at(end.Lane).entry(debt{end.Debt, s.LastSealed() + 1}))

@@ -128,8 +128,8 @@ var (
 	// found/TAP/LANE holds the size that the lane had at a cold start, before its tap sent any records again.
 	foundSizes = byLane(own+"found/", expiredKey.codec)
 
-	// resent/TAP/LANE holds the size up to which a tap that had kept running sent the lane again, and so showed where it ended.
-	resentSizes = byLane(own+"resent/", expiredKey.codec)
+	// live-end/TAP/LANE holds where a tap that had kept running said that the lane ended.
+	liveEnds = byLane(own+"live-end/", record((*liveEnd).code))
 
 	// cold-epoch/TAP/LANE holds the epoch that was open at that cold start, or a later one.
 	coldEpochs = byLane(own+"cold-epoch/", expiredKey.codec)
