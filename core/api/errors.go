@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"strconv"
 
 	"github.com/tapseal/tapseal/core/openai"
 )
@@ -25,7 +26,6 @@ var (
 	}
 	errCoding = &openai.Error{Status: 501, Code: "invalid_header", Message: "Transfer-Encoding may only be chunked."}
 
-	errTooLarge  = &openai.Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
 	errStalled   = &openai.Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
 	errWeStalled = new(*openai.ErrUnavailable) // a copy, since it closes the connection
 	errBody      = &openai.Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
@@ -36,6 +36,12 @@ var (
 		Message: "The header " + openai.UsageHeader + " must be " + openai.RunningUsage + ", or absent."}
 	errReceipts = &openai.Error{Status: 400, Code: "invalid_header", Message: "The header " + openai.ReceiptsHeader + " must be " + openai.EveryRelease + ", or absent."}
 )
+
+// tooLarge returns the error for a body that is over the limit.
+func (s *server) tooLarge() *openai.Error {
+	return &openai.Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the " + strconv.Itoa(s.MaxBody()) +
+		" bytes that the accord allows. Send fewer or smaller pictures and messages."}
+}
 
 // wrongMethod returns the error for a path that takes only the given methods.
 func wrongMethod(allowed string) *openai.Error {
@@ -57,6 +63,6 @@ func clientError(err error) *openai.Error {
 // closesConnection reports whether the connection must be closed after this error, because the server did
 // not read the whole body and cannot tell where the next request begins.
 func closesConnection(e *openai.Error) bool {
-	return e == errStalled || e == errWeStalled || e == errBody || e == errTooLarge || e == errHeaders ||
+	return e == errStalled || e == errWeStalled || e == errBody || e != nil && e.Status == 413 && e != openai.ErrPromptSize || e == errHeaders ||
 		e == errMalformed || e == errCleartext || e == errCoding
 }

@@ -119,8 +119,8 @@ func (s *server) admit(st *stream) (wanted bool, json []byte, e *openai.Error) {
 		json, e = s.lookUp(h.method, h.path)
 	case h.compressed:
 		e = errCompressed
-	case h.length > s.MaxBody:
-		e = errTooLarge
+	case h.length > s.MaxBody():
+		e = s.tooLarge()
 	default:
 		wanted = s.reserve(st)
 		if !wanted {

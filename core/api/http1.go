@@ -36,7 +36,7 @@ const endOfHead = "\r\n\r\n"
 
 // maxDrain is how much a client may send that the server only discards. Many clients read nothing until they have sent
 // the whole body, and would see a broken connection instead of an error if the server did not read it.
-const maxDrain = 8 * openai.MaxBody
+const maxDrain = 4 * openai.MaxBody
 
 func (c *http1Conn) listens() bool {
 	return c.stream == nil || c.stream.uploading || c.closing || len(c.unread) == 0

@@ -80,7 +80,8 @@ type Options struct {
 	// WhoseLink, which Sign needs, says whether a Host is this tap's link, or another's. It must not block.
 	WhoseLink func(host string) (own, another bool)
 
-	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
+	MaxBody   func() int // bytes in a request, under the terms in force; it must not block; default [wire.MaxBody]
+	MaxTokens int        // in an answer; default [wire.MaxTokens]
 
 	MaxConns      int           // the most open connections; default: see maxConns
 	MaxCalls      int           // the most requests being uploaded or answered at once; default 32,768
@@ -144,13 +145,15 @@ type server struct {
 
 func newServer(backend Backend, o Options) *server {
 	o.Writers = cmp.Or(o.Writers, new(Writers))
-	o.MaxBody = cmp.Or(o.MaxBody, openai.MaxBody)
 	o.MaxTokens = cmp.Or(o.MaxTokens, openai.MaxTokens)
 	o.MaxConns = cmp.Or(o.MaxConns, maxConns())
 	o.MaxCalls = cmp.Or(o.MaxCalls, wire.MaxOpenCalls)
 	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
 	o.MaxOpenBytes = cmp.Or(o.MaxOpenBytes, wire.MaxOpenBytes)
 	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
+	if o.MaxBody == nil {
+		o.MaxBody = func() int { return wire.MaxBody }
+	}
 	if o.FieldRules == nil {
 		o.FieldRules = func() (none wire.FieldRules) { return none }
 	}
@@ -303,7 +306,7 @@ func (s *server) start(st *stream, body []byte, fit func(int) bool) (*Call, *ope
 	if e := request.CheckFeatures(model); e != nil {
 		return nil, e
 	}
-	if len(request.Prompt) > s.MaxBody {
+	if len(request.Prompt) > s.MaxBody() {
 		return nil, openai.ErrPromptSize
 	} else if len(request.Prompt) > max(len(body), smallBody) && !fit(len(request.Prompt)) {
 		return nil, openai.ErrOverloaded

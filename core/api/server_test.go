@@ -203,7 +203,7 @@ func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 }
 
 func TestBadInputNeverReachesTheBackend(t *testing.T) {
-	overEachProtocol(t, api.Options{MaxBody: 1000, MaxTokens: 10}, func(s *stage) {
+	overEachProtocol(t, api.Options{MaxBody: func() int { return 1000 }, MaxTokens: 10}, func(s *stage) {
 		s.wantError(await(s.T, s.post(`{"Secret`)), 400, "invalid_json")
 		s.wantError(await(s.T, s.post("")), 400, "invalid_json")
 		s.wantError(await(s.T, s.post(strings.Replace(streamed, "nano", "Secret", 1))), 404, "model_not_found")

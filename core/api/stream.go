@@ -55,10 +55,10 @@ func (st *stream) admit() (wanted bool) {
 func (st *stream) upload(data []byte, last bool) bool {
 	s, limit := st.conn.server, st.length
 	if limit < 0 {
-		limit = s.MaxBody
+		limit = s.MaxBody()
 	}
 	if len(st.body)+len(data) > limit {
-		st.answer(nil, errTooLarge)
+		st.answer(nil, s.tooLarge())
 		return false
 	}
 	if last && len(st.body) == 0 { // It needs no room to grow.

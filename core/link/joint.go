@@ -259,7 +259,7 @@ func (j *JointOpening) Encrypt(a *wire.Accord, epoch uint64) ([]byte, error) {
 	j = j.Posted(a)
 	// Growing the buffer as it filled would copy a large prompt several times.
 	room := make([]byte, 0, paddedOpening(len(j.Exchange.Prompt)+len(j.Answer.Text)+len(j.Answer.Metadata)+1024))
-	data, most := canon.Append(room, j.CodePosted), a.InForce(0).Policy.MaxOpening()-sealOverhead
+	data, most := canon.Append(room, j.CodePosted), a.MaxOpening()-sealOverhead
 	if len(data) > most {
 		return nil, errors.New("the opening has too many prefixes for one blob")
 	}

@@ -8,8 +8,8 @@ import (
 // prompt, which follows in slices. Other requests can pass between those.
 const SliceSize = 64 << 10
 
-// MaxSliced bounds the prompts on one connection that have yet to have their last slice, in bytes.
-const MaxSliced = 128 << 20
+// MaxSliced bounds the bytes of the prompts on one connection that have yet to have their last slice, given the accord's max_body.
+func MaxSliced(maxBody int) int { return 96<<20 + 4*maxBody }
 
 // A Slice is the next part of a prompt.
 type Slice struct {

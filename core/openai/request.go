@@ -15,7 +15,7 @@ import (
 
 // No accord may allow a larger request body, or a longer answer, than these.
 const (
-	MaxBody   = 8 << 20
+	MaxBody   = wire.MaxBody
 	MaxTokens = wire.MaxTokens
 )
 

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// MaxMessage bounds every message between nodes. It has room for the largest opening, which is a
+	// MaxMessage bounds a message between nodes. It has room for the largest opening, which is a
 	// sampled request with its answer.
-	MaxMessage = 64 << 20
+	MaxMessage = wire.LargestOpening + 15<<20
 
 	// Fixed flow-control windows save the pings that gRPC would otherwise send to size them.
 	streamWindow = 8 << 20
@@ -33,6 +33,15 @@ const (
 	maxStreams = 1024
 	maxHeaders = 8 << 10
 )
+
+// maxMessage returns the largest gRPC message that this node takes. The operator's nodes pass each other a drawn exchange
+// together with its openings. Other callers are held to their quotas.
+func (e *Endpoint) maxMessage() int {
+	if e.node().Role.Inside() {
+		return 8 * MaxMessage
+	}
+	return MaxMessage
+}
 
 // redial is the backoff between attempts to connect, for both gRPC and framed streams.
 var redial = backoff.Config{
@@ -71,7 +80,7 @@ func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: never, Timeout: ackTimeout}),
 		grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow),
 		grpc.WithReadBufferSize(ioBuffer), grpc.WithWriteBufferSize(ioBuffer),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessage)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(e.maxMessage())),
 		grpc.WithDisableRetry(), grpc.WithIdleTimeout(idleTimeout),
 	)...)
 	if err != nil {

@@ -26,6 +26,8 @@ type quota struct {
 	calls  int // calls open at once, and also calls begun in a second
 	in     int // bytes read in a second, and also bytes read since the oldest open call began
 	unread int // bytes of replies that the caller has not yet read
+
+	openings bool // its calls carry openings, so bytes count by [wire.Accord.OpeningWeight]
 }
 
 // quotaOf returns a caller's quota at a node. It returns false if the caller has no quota there. That is
@@ -35,10 +37,10 @@ func quotaOf(caller, at wire.Node) (quota, bool) {
 	switch {
 	case caller.Name == at.Name, caller.Role.Inside() && at.Role.Inside():
 		return quota{}, false
-	case at.Role == wire.Replica && caller.Role == wire.Replica: // these calls carry openings and bundles, and whole lanes after a loss
-		return quota{conns: 32, calls: 32768, in: 4 * MaxMessage, unread: 8 * MaxMessage}, true
+	case at.Role == wire.Replica && caller.Role == wire.Replica: // these calls carry bundles too, and whole lanes after a loss
+		return quota{conns: 32, calls: 32768, in: 256 << 20, unread: 512 << 20, openings: true}, true
 	case at.Role == wire.Tap && caller.Role == wire.Vault, at.Role == wire.Replica && caller.Role == wire.Tap:
-		return quota{conns: 16, calls: 256, in: UploadQuota, unread: 32 << 20}, true // these calls carry openings
+		return quota{conns: 16, calls: 256, in: UploadQuota, unread: 32 << 20, openings: true}, true
 	case at.Role == wire.Replica && (caller.Role == wire.Checker || caller.Role == wire.Office):
 		return quota{conns: 256, calls: 8192, in: 32 << 20, unread: 128 << 20}, true // the command line calls with these keys too
 	}
@@ -94,7 +96,7 @@ func (e *Endpoint) meter(conn net.Conn, caller wire.Node) *meteredConn {
 	}
 	found, _ := e.accounts.LoadOrStore(caller.Name, newAccount(r, throttled))
 	a := found.(*account)
-	c := &meteredConn{Conn: conn, account: a}
+	c := &meteredConn{Conn: conn, account: a, accord: e.config.Accord}
 	if caller.Role == wire.Vault && e.node().Role == wire.Tap {
 		c.own = newAccount(reserved, func() {})
 		c.own.callRate.ReserveN(time.Now(), reserved.calls) // It starts with nothing, so that connecting again gains nothing.
@@ -171,10 +173,11 @@ func (a *account) full() <-chan struct{} {
 type meteredConn struct {
 	net.Conn
 	*account
-	own   *account // of what is reserved for this connection, or nil; it is charged too, and either account may let it go on
-	alive context.Context
-	close context.CancelFunc
-	owed  atomic.Int64 // bytes of replies that gRPC has yet to write
+	own    *account // of what is reserved for this connection, or nil; it is charged too, and either account may let it go on
+	accord func() *wire.Accord
+	alive  context.Context
+	close  context.CancelFunc
+	owed   atomic.Int64 // bytes of replies that gRPC has yet to write
 }
 
 func (c *meteredConn) Read(b []byte) (int, error) {
@@ -199,11 +202,19 @@ func (c *meteredConn) Read(b []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	n, err := c.Conn.Read(b[:min(len(b), c.in)])
-	c.countRead(n)
+	c.countRead(c.weight(n))
 	if c.own != nil {
 		c.own.countRead(n)
 	}
 	return n, err
+}
+
+// weight returns what some bytes count for against the caller's quota.
+func (c *meteredConn) weight(bytes int) int {
+	if c.openings {
+		return int(c.accord().OpeningWeight(bytes))
+	}
+	return bytes
 }
 
 // pause returns how long reading must wait for the rate limits.
@@ -235,6 +246,6 @@ func (c *meteredConn) leave() {
 	c.conns = slices.DeleteFunc(c.conns, func(other *meteredConn) bool { return other == c })
 }
 
-// UploadQuota is how many bytes of messages a caller that sends openings may have in a server's memory. It is well
-// above any [wire.Policy.MaxOpening].
+// UploadQuota is how many bytes of messages a caller that sends openings may have in a server's memory. By their weight,
+// two of the largest openings fit.
 const UploadQuota = 42 << 20

@@ -56,8 +56,12 @@ func (v *victim) Submit(ctx context.Context, _ *pb.Submission) (*pb.Results, err
 
 // newVictim starts a tap, which the operator's nodes call, or a replica, which taps call.
 // Only the replica may report that it held a caller back, and it must.
-func newVictim(t *testing.T, name string) *victim {
-	v := &victim{Cluster: nodetest.New(t, nodetest.Counts{wire.Vault: 2, wire.Tap: 2}), t: t, released: make(chan struct{})}
+func newVictim(t *testing.T, name string) *victim { return newVictimOf(t, name, 8<<20) }
+
+// newVictimOf takes the accord's max_body. Quotas stretch beyond 8 MiB.
+func newVictimOf(t *testing.T, name string, maxBody uint32) *victim {
+	c := nodetest.New(t, nodetest.Counts{wire.Vault: 2, wire.Tap: 2}, func(terms *wire.Terms) { terms.Policy.MaxBody = maxBody })
+	v := &victim{Cluster: c, t: t, released: make(chan struct{})}
 	v.self = v.Self(name)
 	v.self.Monitor()
 	t.Cleanup(func() {
@@ -157,10 +161,31 @@ func sendManyMessages(t *testing.T, v *victim, caller, bystander string) {
 	}
 }
 
+func TestTwoOfTheLargestOpeningsAreReadAndAThirdWaits(t *testing.T) {
+	for name, caller := range map[string]string{"tap-0": "vault-0", "replica-0": "tap-0"} {
+		t.Run(name, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				v := newVictimOf(t, name, 32<<20)
+				client, message := v.as(caller), &pb.Submission{Blobs: [][]byte{make([]byte, v.Accord.MaxOpening()-1<<20)}}
+				var calls sync.WaitGroup
+				defer calls.Wait()
+				defer close(v.released)
+				for range 3 {
+					calls.Go(func() { client.Submit(t.Context(), message, grpc.WaitForReady(true)) })
+					time.Sleep(2 * time.Second)
+				}
+				if n := v.holding.Load(); n != 2 {
+					t.Errorf("%s has %d openings in the memory of %s", caller, n, name)
+				}
+			})
+		})
+	}
+}
+
 func TestOneReplicaCannotFillAnothersMemory(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		v := newVictim(t, "replica-0")
-		liar, message := v.as("replica-1"), &pb.Submission{Blobs: [][]byte{make([]byte, rpc.MaxMessage-1<<10)}}
+		liar, message := v.as("replica-1"), &pb.Submission{Blobs: [][]byte{make([]byte, 64<<20-1<<10)}}
 		var calls sync.WaitGroup
 		defer calls.Wait()
 		defer close(v.released)

@@ -30,7 +30,7 @@ func charged(ctx context.Context, reply any) (any, error) {
 	for _, conn := range c.conns {
 		owed += conn.owed.Load()
 	}
-	if owed >= int64(c.unread) && (c.own == nil || c.owed.Load() >= int64(c.own.unread)) {
+	if c.weight(int(owed)) >= c.unread && (c.own == nil || c.owed.Load() >= int64(c.own.unread)) {
 		c.throttled()
 		return nil, errOverQuota
 	}

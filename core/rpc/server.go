@@ -68,7 +68,7 @@ func (e *Endpoint) Server(tables ...Access) *Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
 		grpc.ReadBufferSize(ioBuffer), grpc.WriteBufferSize(ioBuffer),
-		grpc.MaxRecvMsgSize(MaxMessage),
+		grpc.MaxRecvMsgSize(e.maxMessage()),
 		grpc.WaitForHandlers(true), // so that nothing writes to the node's folder once Serve has returned
 		grpc.ForceServerCodecV2(bounded),
 		grpc.InTapHandle(srv.begin),

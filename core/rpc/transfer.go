@@ -1,6 +1,10 @@
 package rpc
 
-import "time"
+import (
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+)
 
 // A call's timers must allow for the bytes that it carries. Otherwise, on a slow link, it is sent again while it is
 // still under way, and then all the copies time out. Both rates are in bytes a second, and cover one call's share.
@@ -17,5 +21,5 @@ func LongestTime(bytes int) time.Duration { return timeAt(leastRate, bytes) }
 
 // timeAt allows for no more than the largest opening, so that no stream holds a caller for ever.
 func timeAt(rate time.Duration, bytes int) time.Duration {
-	return time.Duration(min(bytes, MaxMessage/2)) * time.Second / rate
+	return time.Duration(min(bytes, wire.LargestOpening)) * time.Second / rate
 }

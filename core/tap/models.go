@@ -93,8 +93,8 @@ type catalogue struct {
 	accord, proved *wire.Accord
 	attestations   *wire.Attestations
 
-	terms    *wire.Accord    // the proved terms, or else the latest
-	fields   wire.FieldRules // of those terms
+	terms    *wire.Accord // the proved terms, or else the latest
+	policy   *wire.Policy // of those terms
 	declared []*wire.Model
 	profiles map[string][]wire.Hash // those with which each admitted model may answer
 	admitted map[string]*wire.Model // those of the declared ones that may be served
@@ -104,6 +104,9 @@ type catalogue struct {
 
 // Models lists the declared models.
 func (t *tap) Models() []*wire.Model { return t.models().declared }
+
+// maxBody returns the most bytes that a request may have now.
+func (t *tap) maxBody() int { return int(t.models().policy.MaxBody) }
 
 // servable answers a [wire.ServableQuestion], by which the operator learns that it is the checkers who keep a model out of service.
 func (t *tap) servable(question string) bool {
@@ -135,7 +138,7 @@ func (t *tap) models() *catalogue {
 // stop sending the tap requests for the others.
 func newCatalogue(a, proved *wire.Accord, attestations *wire.Attestations) *catalogue {
 	c := &catalogue{accord: a, proved: proved, attestations: attestations, terms: cmp.Or(proved, a), admitted: map[string]*wire.Model{}}
-	c.profiles, c.fields = map[string][]wire.Hash{}, c.terms.Own().Policy.Fields
+	c.profiles, c.policy = map[string][]wire.Hash{}, &c.terms.Own().Policy
 	var known wire.Attestations
 	if attestations != nil {
 		known = *attestations

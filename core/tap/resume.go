@@ -189,7 +189,7 @@ func (s *session) move(x *exchange, request *link.Exchange, served time.Time) (m
 		// It waits out an outage of the vaults or the replicas, like the answers that have not moved.
 		alive := func(c *conn) bool { return time.Duration(c.awaited.Load()) < deadAfter }
 		return false, slices.ContainsFunc(s.conns, alive) && time.Since(served) < lanewriter.CutAfter
-	case c.full(true) || !c.sliced.fits(len(request.Prompt), 0):
+	case c.full(true) || !c.sliced.fits(len(request.Prompt), 0, s.maxBody()):
 		return false, true
 	}
 	c.begin(x, request)

@@ -269,7 +269,7 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profi
 	if err := c.refusal(x.call.Modest); err != nil {
 		return err
 	}
-	if !c.sliced.fits(len(request.Prompt), x.call.Heavy) {
+	if !c.sliced.fits(len(request.Prompt), x.call.Heavy, s.maxBody()) {
 		return s.turnAway(wire.ByInput, openai.ErrOverloaded)
 	}
 	x.keep(request)

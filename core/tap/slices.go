@@ -22,16 +22,18 @@ type slicedPrompt struct {
 	size, turn int
 }
 
-// fits reports whether there is room for a prompt, given its [api.Call.Heavy]. One that needs no slices needs none.
-func (q *slicing) fits(size, heavy int) bool {
-	wanted := size + heavy*link.MaxSliced/16 // with room for the largest prompt of a lighter client
+// fits reports whether there is room for a prompt, given its [api.Call.Heavy] and the accord's max_body. One that needs no
+// slices needs none.
+func (q *slicing) fits(size, heavy, maxBody int) bool {
+	limit := link.MaxSliced(maxBody)
+	wanted := size + heavy*maxBody // with room for the largest prompt of a lighter client
 	huge := wanted
 	for i := 0; size > link.HugePrompt && i < len(q.prompts); i++ {
 		if q.prompts[i].size > link.HugePrompt {
 			huge += q.prompts[i].size
 		}
 	}
-	return size <= link.SliceSize || q.bytes+wanted <= link.MaxSliced && int64(huge) <= link.Room(link.MaxSliced, size)
+	return size <= link.SliceSize || q.bytes+wanted <= limit && int64(huge) <= link.Room(int64(limit), size)
 }
 
 // add queues a request's prompt, and returns the request without it.

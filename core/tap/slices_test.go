@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -38,31 +39,37 @@ func TestEverySlicedPromptArrivesWholeThoughSmallerOnesNeverStop(t *testing.T) {
 	}
 }
 
+var maxBodies = []int{8 << 20, 32 << 20, wire.MaxBody}
+
 func TestLargerPromptsLeaveRoomOnTheLinkForSmallerOnes(t *testing.T) {
-	var q slicing
-	for _, size := range []int{8 << 20, 270_000} {
-		n, x := 0, &link.Exchange{Request: link.Request{Prompt: make([]byte, size)}}
-		for ; q.fits(size, 0); n++ {
-			q.add(x, link.Transcript{})
+	for _, largest := range maxBodies {
+		var q slicing
+		for _, size := range []int{largest, 270_000} {
+			n, x := 0, &link.Exchange{Request: link.Request{Prompt: make([]byte, size)}}
+			for ; q.fits(size, 0, largest); n++ {
+				q.add(x, link.Transcript{})
+			}
+			if n*size < 30<<20 || q.bytes > link.MaxSliced(largest) {
+				t.Errorf("%d prompts of %d bytes fit", n, size)
+			}
 		}
-		if n*size < 30<<20 || q.bytes > link.MaxSliced {
-			t.Errorf("%d prompts of %d bytes fit", n, size)
+		if !q.fits(link.SliceSize, 0, largest) {
+			t.Error("a chat does not fit")
 		}
-	}
-	if !q.fits(link.SliceSize, 0) {
-		t.Error("a chat does not fit")
 	}
 }
 
 func TestOneClientsPromptsLeaveRoomOnTheLinkForAnothersLargest(t *testing.T) {
-	for _, size := range []int{8 << 20, 270_000} {
-		var q slicing
-		for heavy := 2; heavy > 0; heavy-- {
-			for x := (&link.Exchange{Request: link.Request{Prompt: make([]byte, size)}}); q.fits(size, heavy); {
-				q.add(x, link.Transcript{})
-			}
-			if !q.fits(8<<20, heavy-1) {
-				t.Errorf("prompts of %d bytes have taken %d", size, q.bytes)
+	for _, largest := range maxBodies {
+		for _, size := range []int{largest, 270_000} {
+			var q slicing
+			for heavy := 2; heavy > 0; heavy-- {
+				for x := (&link.Exchange{Request: link.Request{Prompt: make([]byte, size)}}); q.fits(size, heavy, largest); {
+					q.add(x, link.Transcript{})
+				}
+				if q.bytes == 0 || !q.fits(largest, heavy-1, largest) {
+					t.Errorf("prompts of %d bytes have taken %d", size, q.bytes)
+				}
 			}
 		}
 	}

@@ -182,13 +182,13 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		}
 		return api.Serve(ctx, listener, t, api.Options{
 			Name: name, ProbeGap: func() time.Duration { return self.Policy().Probe.Duration / wire.Checkers },
-			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
+			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: t.maxBody, MaxTokens: int(policy.MaxTokens),
 			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, Balanced: self.Balanced != nil && *self.Balanced,
 			Writers: &t.writers, Flush: t.flush, Serves: t.serves, Starting: t.starting,
 			ProxyProtocolFrom: opts.ProxyProtocolFrom, ForwardedForFrom: opts.ForwardedForFrom,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
 			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign, WhoseLink: t.whoseLink,
-			FieldRules: func() wire.FieldRules { return t.models().fields },
+			FieldRules: func() wire.FieldRules { return t.models().policy.Fields },
 		})
 	})
 	return running.Wait()

@@ -247,7 +247,7 @@ func (a *Accord) check(nodesAreChecked bool) error {
 	audit(p.VolumeSamples == 0 || p.DeclaresVolume() && 2 <= p.VolumeSamples && p.VolumeSamples <= 1<<20 &&
 		p.VolumeSamples%2 == 0, "volume_samples needs a volume, and must be an even number from 2 to %d", 1<<20)
 	audit(0 <= p.Headroom && p.Headroom <= maxSampleMultiple, "headroom must be from 1 to %d", maxSampleMultiple)
-	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
+	want(p.MaxBody > 0 && p.MaxBody <= MaxBody, "max_body must be from 1 to %d", MaxBody)
 	want(p.MaxTokens > 0 && p.MaxTokens <= MaxTokens, "max_tokens must be from 1 to %d", MaxTokens)
 	errs = append(errs, p.Fields.check(), a.checkModels())
 	if !t.areLater() {
@@ -380,15 +380,15 @@ func (a *Accord) Latest() *Terms {
 
 // Limits are the parts of a [Policy] that no amendment may change.
 type Limits struct {
-	MaxBody, MaxTokens uint32
-	MaxAge             Duration
-	Schedule           Schedule // without its budgets
+	MaxTokens uint32
+	MaxAge    Duration
+	Schedule  Schedule // without its budgets
 }
 
 // Limits returns the limits that hold in every epoch.
 func (a *Accord) Limits() Limits {
 	p := &a.terms.Policy
-	return Limits{MaxBody: p.MaxBody, MaxTokens: p.MaxTokens, MaxAge: p.MaxAge, Schedule: p.Schedule.withoutBudgets()}
+	return Limits{MaxTokens: p.MaxTokens, MaxAge: p.MaxAge, Schedule: p.Schedule.withoutBudgets()}
 }
 
 // ID returns the accord's identity, which is the hash of its first terms. Amendments do not change it.

@@ -207,8 +207,8 @@ func (a *Accord) withEdits(t Terms, e *edits) (*Accord, error) {
 			return nil, fmt.Errorf("an amendment may replace a %s's key or host, but not add, remove or rename one", role)
 		}
 	}
-	if p, q := a.terms.Policy, next.terms.Policy; p.MaxBody != q.MaxBody || p.MaxTokens != q.MaxTokens || p.MaxAge != q.MaxAge {
-		return nil, errors.New("an amendment may not change max_body, max_tokens or max_age: exchanges admitted under them outlive any epoch, so that takes a new accord")
+	if p, q := a.terms.Policy, next.terms.Policy; p.MaxBody > q.MaxBody || p.MaxTokens != q.MaxTokens || p.MaxAge != q.MaxAge {
+		return nil, errors.New("an amendment may not lower max_body, or change max_tokens or max_age: exchanges admitted under them outlive any epoch, so that takes a new accord")
 	}
 	if a.terms.Policy.Schedule.withoutBudgets() != next.terms.Policy.Schedule.withoutBudgets() {
 		return nil, errors.New("an amendment may change a schedule's budget and limit, but not set, remove or otherwise change one: that takes a new accord")

@@ -48,8 +48,12 @@ func (r *Reveal) Verify(a *Accord) error {
 	return r.checkLapses(a)
 }
 
-// MaxTokens is the highest [Policy.MaxTokens].
-const MaxTokens = 1 << 20
+const (
+	// MaxBody and MaxTokens are the highest [Policy.MaxBody] and [Policy.MaxTokens].
+	MaxBody, MaxTokens = 64 << 20, 1 << 20
+	// LargestOpening is an upper bound on [Accord.MaxOpening].
+	LargestOpening = MaxBody + 17<<20
+)
 
 // MaxOutput returns the most bytes of text that an answer of the given number of tokens may have. A tap
 // has no tokenizer, so this is how it enforces max_tokens. One token can be long, but the mean of many is not, so
@@ -62,7 +66,16 @@ func MaxMetadata(tokens uint32, perToken uint8) int { return int(perToken)*int(t
 
 // MaxOpening returns an upper bound on the size of an encrypted opening. The terms of the sum are the
 // largest prompt; the longest answer, with its metadata; a 36-byte [Leaf] for each piece of the fullest
-// frame; and the fixed fields.
-func (p *Policy) MaxOpening() int {
+// frame; and the fixed fields. Amendments can only raise it, so the last one's holds for every epoch.
+func (a *Accord) MaxOpening() int {
+	p := &a.terms.Policy
 	return int(p.MaxBody) + MaxOutput(p.MaxTokens) + MaxMetadata(p.MaxTokens, MaxMetadataPerToken) + MaxPieces*36 + 1024
+}
+
+// OpeningWeight returns what some bytes count for against a limit on the openings that a node holds or passes on. Such limits
+// are stated for openings of up to 21 MiB. They stretch if the accord allows larger ones, so that as many of those fit.
+func (a *Accord) OpeningWeight(bytes int) int64 {
+	const unit = 21 << 20
+	largest := int64(max(a.MaxOpening(), unit))
+	return (int64(bytes)*unit + largest - 1) / largest
 }

@@ -68,7 +68,7 @@ const (
 	window        = 2048      // challenges in progress at once
 	fetchers      = 32        // first requests for blobs in flight at once
 	smallBlob     = 256 << 10 // the largest blob that a first request returns
-	openingBytes  = 50 << 20  // total size of the blobs being judged; the largest opening fits twice
+	openingBytes  = 50 << 20  // total [wire.Accord.OpeningWeight] of the blobs being judged; the largest fits twice
 	downloadBytes = 8 << 20   // total size of the larger blobs in flight, unless one alone is more
 	keptEpochs    = 4         // how many epochStates are cached
 )
@@ -393,8 +393,9 @@ func (c *checker) fetch(ctx context.Context, reveal *wire.Reveal) (blob []byte, 
 		return nil, nil, err
 	}
 	blob, size, err := c.ledger.OpeningUpTo(ctx, reveal, smallBlob)
+	weight := c.self.Accord().OpeningWeight(size)
 	if err == nil {
-		err = c.openings.Acquire(ctx, int64(size)) // at most Policy.MaxOpening, so it fits
+		err = c.openings.Acquire(ctx, weight)
 	}
 	c.fetching.Release(1)
 	if err != nil {
@@ -403,7 +404,7 @@ func (c *checker) fetch(ctx context.Context, reveal *wire.Reveal) (blob []byte, 
 	c.heldBytes.Add(int64(size))
 	release = func() {
 		c.heldBytes.Add(-int64(size))
-		c.openings.Release(int64(size))
+		c.openings.Release(weight)
 	}
 	if len(blob) < size {
 		blob, err = c.download(ctx, reveal, size)

@@ -17,9 +17,6 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// LargestOpening is an upper bound on [wire.Policy.MaxOpening] for any valid policy.
-const LargestOpening = 25 << 20
-
 // This file has the calls that write facts, and those by which taps and checkers exchange openings. An opening is a
 // sampled exchange, encrypted to the checkers. It is too large for the ledger, so the replicas store it as a blob, and
 // a fact called a reveal names that blob by its hash.
@@ -71,12 +68,13 @@ func (c *Client) opening(ctx context.Context, reveal *wire.Reveal, limit uint32,
 				giveUp()
 			}
 		}
+		possible := int(reply.GetSize()) <= c.Self.Accord().MaxOpening()
 		switch {
 		case err != nil:
 			return nil, err
-		case limit > 0 && reply.Size > limit && reply.Size <= LargestOpening:
+		case limit > 0 && reply.Size > limit && possible:
 			return &replicapb.OpeningReply{Size: reply.Size}, nil
-		case len(reply.Blob) != int(reply.Size) || reply.Size > LargestOpening || sha256.Sum256(reply.Blob) != reveal.Blob:
+		case len(reply.Blob) != int(reply.Size) || !possible || sha256.Sum256(reply.Blob) != reveal.Blob:
 			return nil, errors.New("the blob does not have the hash asked for")
 		}
 		return reply, nil

@@ -95,7 +95,7 @@ func (d *decider) holdOpenings(ctx context.Context, epoch uint64, hashes []wire.
 		return err
 	}
 	if slices.ContainsFunc(hashes, func(hash wire.Hash) bool {
-		return d.lanes.BlobSize(epoch, hash) > d.self.Accord().InForce(0).Policy.MaxOpening()
+		return d.lanes.BlobSize(epoch, hash) > d.self.Accord().MaxOpening()
 	}) {
 		return errors.New("a blob is larger than any opening")
 	}

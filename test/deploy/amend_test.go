@@ -301,8 +301,8 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 	proposal, desk := filepath.Join(t.TempDir(), "proposal"), string(c.desk)
 	wantFailure(t, 2, "at the earliest", "accord", "propose", file, "--from=2", "--out", proposal, "--dir", desk)
 	for want, edit := range map[string]func(*wire.Terms){
-		"changes nothing":         func(*wire.Terms) {},
-		"may not change max_body": func(t *wire.Terms) { t.Policy.MaxBody-- },
+		"changes nothing":        func(*wire.Terms) {},
+		"may not lower max_body": func(t *wire.Terms) { t.Policy.MaxBody-- },
 		"every link would stop": func(t *wire.Terms) {
 			for i := range 18 { // two after each vault
 				at := slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == fmt.Sprint("vault-", i/2) })

@@ -66,6 +66,7 @@ func fixedAccord() *wire.Accord {
 		Models:          []wire.Model{{Name: "nano", Profile: fixedProfile()}},
 	}
 	t.Policy.VolumeRequests, t.Policy.VolumeBytes, t.Policy.MaxTokens = 144e6, 150e9, exampleTokens
+	t.Policy.MaxBody = 8 << 20
 	for _, name := range strings.Fields("tap-0 gateway-0 vault-0 replica-0 replica-1 replica-2 office-0 checker-0 checker-1 checker-2") {
 		n := wire.Node{Name: name, Role: wire.Role(name[:len(name)-2]), Key: secrets(name).Public(), Addr: name + ".example:7000"}
 		if n.Role == wire.Tap {

@@ -104,29 +104,35 @@ func (l longest) Replay(
 	return wire.Hash{1}, nil
 }
 
+// startLongest starts a cluster whose engines are longest. The stand-in's own context would not hold the largest prompts.
+func startLongest(t *testing.T, flags ...string) *bubble.Cluster {
+	c := startAgents(t, flags...)
+	for _, name := range c.Names("gateway") {
+		c.Wrap(name, func(daemon.Role) daemon.Role {
+			return func(ctx context.Context, self *node.Self) error {
+				return gateway.Run(ctx, self, gateway.Engines{Requests: longest{}}, 10)
+			}
+		})
+		c.Restart(name)
+	}
+	for _, name := range []string{"replayer-0", "replayer-1", "replayer-2"} {
+		c.Wrap(name, func(daemon.Role) daemon.Role {
+			return func(ctx context.Context, self *node.Self) error {
+				return checker.RunReplayer(ctx, self, func(m *wire.Model) []inference.Replayer {
+					return []inference.Replayer{longest{model.Named(m.Name)}}
+				}, idle.CPU{})
+			}
+		})
+		c.Restart(name)
+	}
+	c.WaitSealed(3 + c.Amend(func(terms *wire.Terms) { terms.Models[0].MetadataPerToken = wire.MaxMetadataPerToken }))
+	return c
+}
+
 func TestTheLargestExchangeIsOpenedAndMatches(t *testing.T) {
 	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
-		c := startAgents(t, "--taps=1", "--policy=max_tokens=1048576")
-		for _, name := range c.Names("gateway") {
-			c.Wrap(name, func(daemon.Role) daemon.Role {
-				return func(ctx context.Context, self *node.Self) error {
-					return gateway.Run(ctx, self, gateway.Engines{Requests: longest{}}, 10)
-				}
-			})
-			c.Restart(name)
-		}
-		for _, name := range []string{"replayer-0", "replayer-1", "replayer-2"} {
-			c.Wrap(name, func(daemon.Role) daemon.Role {
-				return func(ctx context.Context, self *node.Self) error {
-					return checker.RunReplayer(ctx, self, func(m *wire.Model) []inference.Replayer {
-						return []inference.Replayer{longest{model.Named(m.Name)}}
-					}, idle.CPU{})
-				}
-			})
-			c.Restart(name)
-		}
-		c.WaitSealed(3 + c.Amend(func(terms *wire.Terms) { terms.Models[0].MetadataPerToken = wire.MaxMetadataPerToken }))
+		c := startLongest(t, "--taps=1", "--policy=max_tokens=1048576", "--policy=max_body=67108864")
 		answer := c.WaitAnswer("tap-0", bubble.Request(string(gibberish(openai.MaxBody-200)), wire.MaxTokens, true))
 		if sum := c.WantClean(); sum.Bytes < 8<<20 || sum.Match == 0 {
 			t.Errorf("it was not drawn: %+v", sum)

@@ -76,7 +76,7 @@ func (d *draw) answeredBy(p *link.Prefix) (indexes []uint32) {
 // sound is false if data is not what a tap committed.
 func (d *draw) rebuild(a *wire.Accord, data []byte, answered func(index uint32) bool) (fresh *link.JointOpening, indexes []uint32, sound bool) {
 	given := new(link.JointOpening)
-	if len(data) > a.InForce(0).Policy.MaxOpening() || canon.Decode(data, given.Code) != nil {
+	if len(data) > a.MaxOpening() || canon.Decode(data, given.Code) != nil {
 		return nil, nil, false
 	}
 	if _, sound := given.Verify(a, d.Samples, d.Proofs); !sound {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Arriving puts prompts together from their slices on one connection. The zero value is ready.
@@ -35,7 +36,7 @@ func (a *Arriving) Add(encoded []byte) (*link.Exchange, error) {
 		return nil, err
 	}
 	x, lacking := a.exchanges[s.Exchange], len(s.Text)+int(s.Rest)
-	if x != nil && x.Prompt == nil && a.bytes+lacking <= link.MaxSliced {
+	if x != nil && x.Prompt == nil && a.bytes+lacking <= link.MaxSliced(wire.MaxBody) {
 		x.Prompt, a.bytes = make([]byte, 0, lacking), a.bytes+lacking
 	}
 	if x == nil || len(x.Prompt)+lacking != cap(x.Prompt) {

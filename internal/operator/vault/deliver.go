@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
@@ -21,6 +22,8 @@ const (
 	callBytes = 4 << 20
 	// leastTapTimeout is the shortest time that a tap gets to take some openings, and then to post them.
 	leastTapTimeout = time.Second
+	// tapRate is the bytes a second that a tap is first expected to take. One that is slower gets longer each time.
+	tapRate = 8 << 20
 )
 
 // deliver hands postings to a tap until ctx ends.
@@ -38,13 +41,13 @@ func (w *epochWork) deliver(ctx context.Context) {
 		held = slices.DeleteFunc(held, posting.releaseIfSettled)
 		slices.SortStableFunc(held, func(a, b posting) int { return a.handedIn.Compare(b.handedIn) })
 		var blobs [][]byte
-		size := 0
+		size, sent := 0, 0
 		for _, p := range held {
 			size += len(p.blob)
-			if time.Since(p.handedIn) < tapTimeout || len(blobs) > 0 && size > callBytes {
+			if time.Since(p.handedIn) < tapTimeout+timeAtTap(len(p.blob)) || len(blobs) > 0 && size > callBytes {
 				break
 			}
-			blobs = append(blobs, p.blob)
+			blobs, sent = append(blobs, p.blob), size
 		}
 		if len(blobs) == 0 {
 			w.undelivered.Store(false)
@@ -56,7 +59,8 @@ func (w *epochWork) deliver(ctx context.Context) {
 
 		failpoint.At("reveal")
 		w.undelivered.Store(true)
-		timeout := sleep.Backoff(tapTimeout, max(tapTimeout, w.window), slow)
+		longest := max(tapTimeout, w.window) + rpc.FairTime(sent)
+		timeout := sleep.Backoff(tapTimeout+timeAtTap(sent), longest, slow)
 		encrypted, err := w.courier.HandIn(ctx, w.epoch, timeout, blobs...)
 		w.undelivered.Store(err != nil && !errors.Is(err, quorum.ErrRejected))
 		switch {
@@ -71,7 +75,7 @@ func (w *epochWork) deliver(ctx context.Context) {
 		case err != nil:
 			w.self.Log.Warn("cannot hand in openings; retrying", "epoch", w.epoch, "err", err)
 			// If every tap is slow, giving up on each in turn delivers nothing.
-			if errors.Is(err, ledger.ErrSlowTap) && timeout < w.window {
+			if errors.Is(err, ledger.ErrSlowTap) && timeout < longest {
 				slow++
 			}
 			sleep.For(ctx, sleep.Tick)
@@ -85,6 +89,9 @@ func (w *epochWork) deliver(ctx context.Context) {
 		}
 	}
 }
+
+// timeAtTap returns how much longer a tap needs for so many bytes.
+func timeAtTap(bytes int) time.Duration { return time.Duration(bytes) * time.Second / tapRate }
 
 // noteHandedIn records that a tap has just taken some postings.
 func (w *epochWork) noteHandedIn(postings []posting) {

@@ -104,7 +104,7 @@ func (r *revealer) copyTo(ctx context.Context, vault string, file []byte) error 
 
 // Keep stores a copy of a case that the caller is revealing.
 func (s server) Keep(_ context.Context, request *vaultpb.KeepRequest) (*vaultpb.KeepReply, error) {
-	size := max(int64(len(request.File)), mostUnkept/256) // Even a small one takes a sync.
+	size := max(s.self.Accord().OpeningWeight(len(request.File)), mostUnkept/256) // Even a small one takes a sync.
 	defer s.copiesUnkept.Add(-size)
 	if s.copiesUnkept.Add(size) > mostUnkept {
 		return nil, errSlowDisk

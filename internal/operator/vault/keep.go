@@ -30,7 +30,7 @@ const (
 	// The cases get a fiftieth of the vault's space, which is less than it keeps free, and at most mostDrawn bytes.
 	drawnShare = 50
 	mostDrawn  = 1 << 30
-	// mostUnkept is how many bytes of cases may wait for a slow disk. Any more are not kept.
+	// mostUnkept is how many bytes of cases may wait for a slow disk, by [wire.Accord.OpeningWeight]. Any more are not kept.
 	mostUnkept = 64 << 20
 )
 
@@ -110,14 +110,14 @@ func (w *epochWork) keepPosted(ctx context.Context, postings []posting, encrypte
 }
 
 // inBackground starts a write of so many bytes of a case, and closes its result when that is over. backlog counts
-// the bytes of such writes.
+// the weight of such writes.
 func (w *epochWork) inBackground(backlog *atomic.Int64, size int64, write func() error) <-chan struct{} {
-	over := make(chan struct{})
+	over, weight := make(chan struct{}), w.self.Accord().OpeningWeight(int(size))
 	go func() {
 		defer close(over)
-		defer backlog.Add(-size)
+		defer backlog.Add(-weight)
 		err := errSlowDisk
-		if backlog.Add(size) <= mostUnkept {
+		if backlog.Add(weight) <= mostUnkept {
 			err = write()
 		}
 		if err != nil {

@@ -12,6 +12,6 @@ func prefixSize(r *wire.Record) int {
 }
 
 // maxPrefixBytes is how many bytes of prefixes one joint opening can always hold: even with the largest
-// exchange, it then stays within [wire.Policy.MaxOpening]. That is enough for one prefix with the
+// exchange, it then stays within [wire.Accord.MaxOpening]. That is enough for one prefix with the
 // fullest frame's leaves, at 36 bytes each, and one for an exchange record.
 const maxPrefixBytes = wire.MaxPieces*36 + 128

@@ -7,7 +7,6 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -16,7 +15,7 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 	tokens := a.Limits().MaxTokens
 	o := link.Opening{
 		Exchange: link.Exchange{Request: link.Request{
-			Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Limits().MaxBody),
+			Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Latest().Policy.MaxBody),
 		}},
 		Answer: link.Piece{
 			Profile: wire.Hash{1}, Finish: wire.Length,
@@ -30,12 +29,14 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 	for room := maxPrefixBytes - prefixSize(frame); room > 0; room -= prefixSize(exchange) {
 		joint.Prefixes = append(joint.Prefixes, link.Prefix{})
 	}
-	largest := wire.Policy{MaxBody: 8 << 20, MaxTokens: wire.MaxTokens}
-	if len(joint.Prefixes) < 2 || largest.MaxOpening() > ledger.LargestOpening {
+	largest := nodetest.New(t, nil, func(terms *wire.Terms) {
+		terms.Policy.MaxBody, terms.Policy.MaxTokens = wire.MaxBody, wire.MaxTokens
+	}).Accord
+	if len(joint.Prefixes) < 2 || largest.MaxOpening() > wire.LargestOpening {
 		t.Error("the limits on an opening do not agree")
 	}
 	for _, joint.Exchange.Legacy = range []bool{false, true} {
-		if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Latest().Policy.MaxOpening() {
+		if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.MaxOpening() {
 			t.Errorf("replicas would refuse an honest blob of %d bytes: %v", len(blob), err)
 		}
 	}

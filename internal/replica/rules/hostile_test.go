@@ -47,7 +47,7 @@ func TestNoNumberOfRestartsMakesASealTooLargeToWrite(t *testing.T) {
 func TestABlobLargerThanAnyOpeningIsRefused(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
-	largest := strings.Repeat("x", w.Accord.Latest().Policy.MaxOpening())
+	largest := strings.Repeat("x", w.Accord.MaxOpening())
 	if w.Reveal(epoch, 0, largest+"x") == nil {
 		t.Error("a tap may fill the replicas' disks")
 	}

@@ -84,7 +84,7 @@ func (s State) AdmitReveal(caller string, r *wire.Reveal, blob []byte) error {
 		return fmt.Errorf("epoch %d has no challenge %d", r.Epoch, r.Index)
 	case len(blob) == 0:
 		return errors.New("the reveal does not name a blob that came with it")
-	case len(blob) > s.Accord.InForce(0).Policy.MaxOpening():
+	case len(blob) > s.Accord.MaxOpening():
 		return errors.New("the blob is larger than any opening")
 	case held != nil && held.Blob != r.Blob:
 		return ErrConflict
