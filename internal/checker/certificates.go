@@ -47,6 +47,7 @@ type tapCertificates struct {
 	served  []servedKey // oldest first
 	unsaved bool
 	proxies map[servedKey]bool // those of served that are declared as a proxy's; it is only in memory
+	asked   map[string]bool    // the taps that this process has asked about a key in seen, whether or not they answered
 
 	// seen has the keys under which links have answered, on connections that no tap signed, since the taps were last
 	// asked. Each has a channel that is closed once its tap has been.
@@ -66,7 +67,7 @@ func (t *tapCertificates) code(c *canon.Coder) {
 }
 
 func loadTapCertificates(self *node.Self) *tapCertificates {
-	t := &tapCertificates{self: self, proxies: map[servedKey]bool{}, seen: map[servedKey]chan struct{}{}}
+	t := &tapCertificates{self: self, proxies: map[servedKey]bool{}, asked: map[string]bool{}, seen: map[servedKey]chan struct{}{}}
 	body, err := self.Load(certificatesFile)
 	if !errors.Is(err, fs.ErrNotExist) && canon.Decode(body, t.code) != nil {
 		t.served, t.unsaved = nil, true
@@ -119,7 +120,7 @@ func (t *tapCertificates) takeQuestions() (seen map[servedKey]chan struct{}, byT
 		byTap[s.tap] = append(byTap[s.tap], s.key)
 	}
 	for s := range seen {
-		proxied[s.tap] = true
+		proxied[s.tap], t.asked[s.tap] = true, true
 		if !slices.Contains(byTap[s.tap], s.key) {
 			byTap[s.tap] = append(byTap[s.tap], s.key)
 		}
@@ -202,6 +203,13 @@ func (t *tapCertificates) isProxy(tap string, key wire.Hash) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.proxies[servedKey{tap, key}]
+}
+
+// hasAsked reports whether this process has had a chance to learn of a tap's proxies.
+func (t *tapCertificates) hasAsked(tap string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.asked[tap]
 }
 
 // couldConvict reports whether a bypass would have been proved where a tap's link, at the given URL, gave a receipt. If

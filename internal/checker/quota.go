@@ -16,6 +16,9 @@ import (
 //  1. The tap, on a connection that it signed. The probe went no other way, so it is excused.
 //  2. A declared proxy, or anybody over plain HTTP. It is excused as often as the tap's own totals bear it out.
 //  3. Anybody else. The probe has failed.
+//
+// Until a process has first asked the tap about its proxies, it cannot tell 2 from 3, and the probe does not count. That
+// is once for each link, and not for each key, or a front could go uncounted by changing its key.
 
 // refusalsPerReceipt is how many refused probes may count as tests after each one that got a receipt. So refusals alone
 // never show that a link is recorded.
@@ -29,7 +32,7 @@ func (p *prober) judgeRefusal(ctx context.Context, link quorum.Link, x probeResu
 			return false, false
 		}
 	case x.certificateKey != wire.Hash{} && !p.certificates.isProxy(link.Tap, x.certificateKey):
-		return true, false
+		return p.certificates.hasAsked(link.Tap), false
 	default:
 		head, err := p.ledger.Head(ctx, wire.LaneID{Tap: link.Tap, Number: link.Lane})
 		if err != nil {

@@ -351,6 +351,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
 - [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
 - [Refused probes accounted for customers' requests](refused-probes-cancel-customers.md)
+- [A restarted checker counted a declared proxy's refusals as failures](restarted-checker-forgets-a-proxy.md)
 - [After one finding of a bypass, a later bypass of the same lane was compliant](second-bypass.md)
 - [A checker's seventeenth restart silenced it for the epoch](seventeenth-restart-silences-a-checker.md)
 - [A crash behind a proxy with default settings looked like a bypass](silent-proxy-and-a-crash.md)

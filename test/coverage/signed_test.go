@@ -175,6 +175,31 @@ func TestOnlyADeclaredProxysRefusalsAreExcusedByATapsTotals(t *testing.T) {
 	}
 }
 
+// A checker learns only ten seconds after its start which keys are a proxy's. Here the tap itself refuses every probe.
+func TestANewCheckerJudgesNoRefusalUntilItHasAskedAboutTheProxy(t *testing.T) {
+	for name, declared := range map[string]bool{"declared": true, "with the tap's own key": false} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--https", "--vaults=3", "--epoch=30s", "--samples=2", "--policy=probe=500ms")
+				flags := []string{"--max-rate=0.001"}
+				if chain, _ := c.Certificate(); declared {
+					flags = append(flags, "--proxy-cert="+chain)
+				}
+				c.RestartWith("tap-0", flags...)
+				c.Redirect(behindFront, strings.TrimPrefix(c.Node("tap-0").Public, "https://"))
+				proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: behindFront})
+				proxy.Transport = &http.Transport{DisableKeepAlives: true, DialContext: rpc.DialFunc(c.Machine("front"))}
+				putInFront(t, c, proxy.ServeHTTP)
+				c.Restart("checker")
+				time.Sleep(22 * time.Second)
+				if got := c.Standing().Claims.Coverage; strings.Contains(got.Because, "Probes failed") == declared {
+					t.Errorf("coverage is %s: %s", got.State, got.Because)
+				}
+			})
+		})
+	}
+}
+
 // A proxy ends TLS, as a meter does, and reaches a tap by TLS again. That tap's statement is of no use to the probes.
 func TestACrashBehindAProxyBreaksNoProbe(t *testing.T) {
 	for name, p := range map[string]struct {
