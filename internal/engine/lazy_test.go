@@ -8,8 +8,6 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"slices"
 	"testing"
 
@@ -175,8 +173,7 @@ func TestACountIsReplayedBehindARouterThatGivesNoTokens(t *testing.T) {
 	direct := startLlama(t, enginetest.Config{})
 	m := describe(t, direct)
 	m.Accepts = append(m.Accepts, inference.HiddenBits) // as the profiles of data format 5 have
-	address, _ := url.Parse(direct.String())
-	proxy := httputil.NewSingleHostReverseProxy(address)
+	proxy := enginetest.Proxy(t, direct.String())
 	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/tokenize" || r.URL.Path == "/apply-template" {
 			http.NotFound(w, r)

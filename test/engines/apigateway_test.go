@@ -8,8 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -123,9 +121,7 @@ const hangsUp = "00-11111111111111111111111111111111-1111111111111111-01"
 // awaitingHangUp returns the URL of a proxy that slows that request's stream, and withholds its end. A small model
 // could otherwise finish before the client's leaving had reached it.
 func awaitingHangUp(t *testing.T, engine string) string {
-	address, _ := url.Parse(engine)
-	proxy := httputil.NewSingleHostReverseProxy(address)
-	proxy.Transport = &http.Transport{DisableKeepAlives: true}
+	proxy := enginetest.Proxy(t, engine)
 	proxy.ModifyResponse = func(r *http.Response) error {
 		if r.Request.Header.Get("Traceparent") != hangsUp {
 			return nil

@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,10 +56,8 @@ func TestEngineCheckTellsAFailedRequestFromAnAnswerThatDoesNotReplay(t *testing.
 	longtest.Only(t)
 	t.Parallel()
 	sound := enginetest.Start(t, recipe(4))
-	target, _ := url.Parse(sound.URL)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.Transport = &http.Transport{DisableKeepAlives: true} // llama.cpp hangs up after a stream, and a request on that connection is lost
-	proxy.ErrorLog = log.New(io.Discard, "", 0)                // it reports each stream that is cut
+	proxy := enginetest.Proxy(t, sound.URL)
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // it reports each stream that is cut
 	dropping := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		if bytes.Contains(body, []byte("(1.0)")) { // the first request of seed 1

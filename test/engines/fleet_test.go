@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -34,9 +32,7 @@ func sumOverGateways(c *harness.Cluster, pattern string) (sum float64) {
 
 // front returns the URL of a proxy to a server. It calls a function before each client's request.
 func front(t *testing.T, server *enginetest.Server, before func(*http.Request)) string {
-	target, _ := url.Parse(server.URL)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.Transport = &http.Transport{DisableKeepAlives: true}
+	proxy := enginetest.Proxy(t, server.URL)
 	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("X-Request-Id") != "" {
 			before(r)

@@ -5,8 +5,6 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -21,8 +19,7 @@ func TestARestartedGatewayIsNotReadyWhileItChecksASlowEngine(t *testing.T) {
 	longtest.Only(t)
 	c := newCluster(t)
 	server := enginetest.Start(t, recipe(4))
-	target, _ := url.Parse(server.URL)
-	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy := enginetest.Proxy(t, server.URL)
 	proxy.ErrorLog = log.New(io.Discard, "", 0) // it reports each stream that is cut
 	var slow sync.RWMutex
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -5,8 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"regexp"
 	"testing"
 
@@ -57,8 +55,7 @@ func TestAServerThatIsToldToCacheNothingCachesNothing(t *testing.T) {
 func TestASoakFindsAServerThatDiffersOnlyAfterACachedPrefix(t *testing.T) {
 	t.Parallel()
 	s := enginetest.Start(t, enginetest.Config{Context: smallContext})
-	target, _ := url.Parse(s.URL)
-	proxy, cached := httputil.NewSingleHostReverseProxy(target), regexp.MustCompile(`"cache_n":\d\d`)
+	proxy, cached := enginetest.Proxy(t, s.URL), regexp.MustCompile(`"cache_n":\d\d`)
 	proxy.ModifyResponse = func(r *http.Response) error {
 		body, err := io.ReadAll(r.Body)
 		if cached.Match(body) {
