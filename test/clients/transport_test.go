@@ -69,7 +69,7 @@ func TestCurlSpeaksHTTP2WithAndWithoutTLS(t *testing.T) {
 		c := harness.Start(t, "--https")
 		answers := run(t, c, "2", "--cacert", filepath.Join(c.Dir, "ca.pem"))
 		huge := exec.Command(curl, "--silent", "--show-error", "--noproxy", "*", "--insecure", "--data", "@-", c.Links[0]+paths["chat"])
-		huge.Stdin = strings.NewReader(strings.Repeat("x", 9<<20))
+		huge.Stdin = strings.NewReader(strings.Repeat("x", 33<<20))
 		if got, err := huge.CombinedOutput(); err != nil || !strings.Contains(string(got), "request_too_large") {
 			t.Errorf("a request that is refused during its upload got %s: %v", got, err)
 		}

@@ -37,7 +37,7 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 		"undeclared model":  {"", `{"model":"large",` + messages + `}`, 404},
 		"unsupported field": {"", `{"model":"nano","stop_token_ids":[1],` + messages + `}`, 400},
 		"too few tokens":    {"", `{"model":"nano","max_tokens":0,` + messages + `}`, 400},
-		"oversized body":    {"", harness.Request(strings.Repeat("a", 8<<20), 1, false), 413},
+		"oversized body":    {"", harness.Request(strings.Repeat("a", 32<<20), 1, false), 413},
 		"unknown path":      {"/elsewhere", `{}`, 404},
 	} {
 		answer := harness.Post(c.Links[0]+bad.path, bad.body)

@@ -186,7 +186,7 @@ func wantNoMarkerToLeak(t *testing.T, c cluster) {
 		{chat, question(`"temperature":"` + marker + `",`)},
 		{chat, strings.Replace(question(""), "nano", marker, 1)},
 		{chat, strings.Replace(question(""), `"user"`, `"`+marker+`"`, 1)},
-		{chat, question(`"user":"` + strings.Repeat(marker, 9<<20/len(marker)) + `",`)},
+		{chat, question(`"user":"` + strings.Repeat(marker, 33<<20/len(marker)) + `",`)},
 		{"/" + marker + "?" + marker, question("")},
 		{chat, strings.Replace(question(`"stream":true,`), "100", "30000", 1)},
 	} {
