@@ -295,7 +295,7 @@ func (f *Finding) Detail() string {
 		if f.Count == 0 {
 			probes = "no probe tested the link meanwhile, or only one checker's did"
 		}
-		return fmt.Sprintf("lane %d ended and lane %d took over; the tap was away for at least %v, not counting any time for which the inspection was down or kept it waiting; %s", f.Lane, f.Lane+1, length, probes)
+		return fmt.Sprintf("lane %d ended and the next took over; the tap was away for at least %v, not counting any time for which the inspection was down or kept it waiting; %s", f.Lane, length, probes)
 	case TapSilent:
 		return fmt.Sprintf("lane %d ended, with nothing at the time to show whether traffic went around the tap", f.Lane)
 	case TapRetired:

@@ -32,8 +32,9 @@ func latestAfter(s *wire.Seal, prev *wire.Seal) []wire.LaneID {
 	return latest
 }
 
-// checkNewLanes checks the lanes that are in this cut and not in prev's. Each must have the next number
-// of its tap, with none left out. So no seal can skip a lane, or bring a closed one back to have its records drawn again.
+// checkNewLanes checks the lanes that are in this cut and not in prev's. Each must have the next number of its tap, or skip
+// to a dated one. So no seal can bring a closed lane back to have its records drawn again. Nor can it skip a lane that has
+// committed a record, since some honest report has that.
 func checkNewLanes(s *wire.Seal, prev *wire.Seal) error {
 	last := map[string]uint64{}
 	for _, id := range prev.Latest {
@@ -44,9 +45,16 @@ func checkNewLanes(s *wire.Seal, prev *wire.Seal) error {
 		if prev.Entry(id) != nil {
 			continue
 		}
-		last[id.Tap]++
-		if id.Number != last[id.Tap] {
+		if id.Number != last[id.Tap]+1 && !(s.Rules.Since(wire.Format6Rules) && id.MayFollow(last[id.Tap])) {
 			return fmt.Errorf("lane %s is not the next lane of its tap", id)
+		}
+		last[id.Tap] = id.Number
+	}
+	for i := range s.Reports {
+		for _, l := range s.Reports[i].Lanes {
+			if l.Size > 0 && l.Lane.Number > prev.LatestLane(l.Lane.Tap) && s.ClosedEarlier(l.Lane) {
+				return fmt.Errorf("epoch %d skips lane %s, of which %s holds %d records", s.Epoch, l.Lane, s.Reports[i].Signer, l.Size)
+			}
 		}
 	}
 	if !slices.Equal(s.Latest, latestAfter(s, prev)) {

@@ -24,6 +24,7 @@ type Link struct {
 	Gap     bool          // whether a majority of replicas has stopped hearing from the tap
 	Silence time.Duration // how long the tap has been silent, in ledger time
 	Running wire.Running  // from the claim to that lane
+	SkipTo  uint64        // the number for its next lane, if that must be a [wire.DatedLane]
 }
 
 // Links returns the state of every tap, in the accord's order.
@@ -31,7 +32,7 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (links []Link, _ error) {
 		reply, err := r.Links(ctx, &replicapb.Empty{})
 		for _, l := range reply.GetLinks() {
-			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence), wire.Running{Build: l.Build, Since: l.BuildSince}})
+			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence), wire.Running{Build: l.Build, Since: l.BuildSince}, l.SkipTo})
 		}
 		return links, err
 	})
@@ -84,7 +85,7 @@ func (c *Client) nextClaim(ctx context.Context) (*wire.LaneClaim, error) {
 	if i < 0 {
 		return nil, fmt.Errorf("%w: %s is not a tap", ErrRejected, c.Self.Name)
 	}
-	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: links[i].Lane + 1}}
+	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: max(links[i].Lane+1, links[i].SkipTo)}}
 	rand.Read(claim.Nonce[:])
 	claim.Mask = c.LaneMask(claim.Lane)
 	claim.Running = links[i].Running

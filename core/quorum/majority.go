@@ -167,11 +167,12 @@ func (c *Client) AgreedLinks(ctx context.Context) ([]Link, error) {
 func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
 	for _, tap := range a.Directory().NamesSince(wire.Tap, 0) {
 		lanes, silences, gaps, declared := make([]uint64, len(listings)), make([]time.Duration, len(listings)), 0, 0
+		skips := make([]uint64, len(listings))
 		var stated []wire.Running
 		var running wire.Running // as two of them state it
 		for i, listed := range listings {
 			if at := slices.IndexFunc(listed, func(l Link) bool { return l.Tap == tap }); at >= 0 {
-				lanes[i], silences[i] = listed[at].Lane, listed[at].Silence
+				lanes[i], silences[i], skips[i] = listed[at].Lane, listed[at].Silence, listed[at].SkipTo
 				declared++
 				if len(listings) == 1 || slices.Contains(stated, listed[at].Running) {
 					running = listed[at].Running
@@ -189,6 +190,7 @@ func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
 		}
 		links = append(links, Link{
 			Tap: tap, Lane: wire.Seconded(lanes), Gap: gaps >= min(2, len(listings)), Silence: wire.Seconded(silences), Running: running,
+			SkipTo: wire.Seconded(skips),
 		})
 	}
 	return links

@@ -17,13 +17,32 @@ import (
 
 // A LaneID names a lane, which is the append-only log that one tap writes. A tap opens a new lane each
 // time it starts, and each time it finds that the replicas have fenced its lane, so that they refuse
-// further records. Each tap numbers its lanes from 1.
+// further records. Each tap numbers its lanes from 1, and may skip to a dated number: see [DatedLane].
 type LaneID struct {
 	Tap    string
 	Number uint64
 }
 
 func (id LaneID) String() string { return fmt.Sprintf("%s/%d", id.Tap, id.Number) }
+
+// Dated numbers all have 13 digits, so that keys which hold them sort in order. Each leaves room for the lanes after it.
+const firstDated, lastDated, datedStep = 1e12, 9e12, 1000
+
+// DatedLane returns the number that stands for a second of the calendar. Replicas that may have forgotten some lanes give
+// a tap that number, which no earlier time can have used. The numbers that a seal skips never get a lane.
+func DatedLane(t time.Time) uint64 {
+	return uint64(min(firstDated+max(t.Unix(), 0)*datedStep, lastDated))
+}
+
+// IsDated reports whether the lane has such a number.
+func (id LaneID) IsDated() bool {
+	return firstDated <= id.Number && id.Number <= lastDated && id.Number%datedStep == 0
+}
+
+// MayFollow reports whether the lane can be its tap's next, after the one with the given number.
+func (id LaneID) MayFollow(number uint64) bool {
+	return id.Number == number+1 || id.Number > number && id.IsDated()
+}
 
 // Compare orders lanes by tap name, then number.
 func (id LaneID) Compare(other LaneID) int {

@@ -75,7 +75,7 @@ func (s *Seal) LatestLane(tap string) uint64 {
 	return 0
 }
 
-// ClosedEarlier reports whether an earlier seal than s closed the lane.
+// ClosedEarlier reports whether an earlier seal than s closed the lane, or one up to s has skipped its number.
 func (s *Seal) ClosedEarlier(lane LaneID) bool {
 	return lane.Number <= s.LatestLane(lane.Tap) && s.Entry(lane) == nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -119,6 +120,21 @@ func (g *guard) checkMayCommit(state rules.State) error {
 			listWaits(v, recovery.Commit))
 	}
 	return nil
+}
+
+// checkMayGoOn returns an error if an absent replica may bring a seal that would displace one lane's new records. It
+// ends the lane once the nodes that could rule that out have had time to speak.
+func (g *guard) checkMayGoOn(state rules.State, id wire.LaneID) error {
+	if !state.LacksAReplica() || state.IsOfTheWait(id) {
+		return nil
+	}
+	switch v := g.view(state); {
+	case !v.MayHaveMissedASeal(id.Tap):
+		return nil
+	case v.Waited < recovery.ReminderWait:
+		return errors.New("waiting to hear whether the lane can go on")
+	}
+	return lanes.ErrMustEnd
 }
 
 // checkHasEveryVerdict returns an error while an absent replica may have verdicts that this one has forgotten. A reader would

@@ -38,6 +38,8 @@ func (r *replica) admitAppend(id wire.LaneID) error {
 	if !state.IsOpen(id) {
 		if _, closed := state.Closed(id); closed {
 			return lanes.ErrFenced
+		} else if state.IsSkipped(id) {
+			return lanes.ErrMustEnd
 		}
 		return errUnopened
 	}
@@ -45,6 +47,9 @@ func (r *replica) admitAppend(id wire.LaneID) error {
 		if err := r.checkServing(state); err != nil {
 			return err
 		}
+	}
+	if err := r.guard.checkMayGoOn(state, id); err != nil {
+		return err
 	}
 	a.lanes[id] = true
 	return nil

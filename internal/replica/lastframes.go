@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
@@ -22,15 +23,18 @@ func (s *service) LastFrames(ctx context.Context, req *pb.LastFramesRequest) (*p
 		return nil, toStatus(err)
 	}
 	reply, tap := new(pb.LastFramesReply), rpc.Caller(ctx).Name
-	latest := min(s.local().LatestLane(tap), req.Below-1) // which wraps around for 0
-	for n := latest; n > 0 && latest-n < lastLanes && len(reply.Frames) < lastFrames; n-- {
-		r, err := s.lanes.LastFrame(ctx, wire.LaneID{Tap: tap, Number: n})
+	earlier := s.local().LastLanes(wire.LaneID{Tap: tap, Number: req.Below - 1}, lastLanes) // which wraps around for 0
+	for _, id := range slices.Backward(earlier) {
+		if len(reply.Frames) == lastFrames {
+			break
+		}
+		r, err := s.lanes.LastFrame(ctx, id)
 		if err != nil && !errors.Is(err, lanes.ErrPruned) {
 			return nil, toStatus(err)
 		}
 		if err == nil && r != nil {
 			reply.Frames = append(reply.Frames, &pb.LastFrame{
-				Lane: n, Conn: r.Conn, First: r.First, Frame: r.Frame, Digest: r.Digest[:], TotalBytes: r.Totals.Bytes,
+				Lane: id.Number, Conn: r.Conn, First: r.First, Frame: r.Frame, Digest: r.Digest[:], TotalBytes: r.Totals.Bytes,
 			})
 		}
 	}

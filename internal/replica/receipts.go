@@ -53,7 +53,7 @@ func (s *service) Vouch(ctx context.Context, req *pb.Data) (*pb.Data, error) {
 	if wire.Unmarshal(req.Data, claim) != nil || claim.Lane.Tap != rpc.Caller(ctx).Name {
 		return nil, toStatus(rejected(errors.New("that is no claim of the caller's")))
 	}
-	if !s.local().HasClaim(claim) {
+	if state := s.local(); !state.HasClaim(claim) || state.IsSkipped(claim.Lane) {
 		return nil, status.Error(codes.Unavailable, "this replica has not saved that claim")
 	}
 	if err := s.store.Sync(); err != nil {

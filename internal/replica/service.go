@@ -189,7 +189,7 @@ func (s *service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) 
 	return answerQueued(ctx, s, s.copier.polling(!isRepeated(ctx)), func(state rules.State) (*pb.LinkList, error) {
 		reply := new(pb.LinkList)
 		for _, l := range state.Links(s.fencer.lastHeard()) {
-			link := &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence)}
+			link := &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence), SkipTo: state.SkipTo()}
 			if claim := state.LaneClaim(wire.LaneID{Tap: l.Tap, Number: l.Lane}); claim != nil {
 				link.Build, link.BuildSince = claim.Running.Build, claim.Running.Since
 			}

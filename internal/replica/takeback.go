@@ -26,10 +26,10 @@ func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords
 			r.change(func(state rules.State) kv.Txn { return state.AwaitRecordsOf(tap) })
 			state = r.local()
 		}
-		if id.Number > state.LatestLane(tap)+1 && state.AwaitsRecords(tap) {
+		if !state.MayBeClaimed(id) && state.AwaitsRecords(tap) {
 			return nil, errUnclaimed
 		}
-		if id.Number == state.LatestLane(tap)+1 {
+		if state.MayBeClaimed(id) && !state.IsClaimed(id) {
 			if state.AwaitsRecords(tap) { // The limit on new lanes is not for those that were opened long ago.
 				r.save(state.Wanted(k.Claim))
 			} else {

@@ -166,6 +166,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Three replicas on copies of their last seconds decided a slot again](three-old-copies-decide-again.md)
 - [After a power cut, one dead replica kept every link down](power-cut-with-a-dead-replica.md)
 - [A restore ended the accord if the one current replica started late](late-fourth-replica-ends-the-accord.md)
+- [Three restored replicas lost what they served without the fourth](three-restored-replicas-lose-what-they-serve.md)
 - [Losing format 3's proposals in an upgrade stopped the audit for good](lost-proposals-stop-the-audit.md)
 - [A second genesis silently lost committed records](second-genesis-loses-records.md)
 - [A second genesis stopped the original disks for good](second-genesis-stops-the-originals.md)

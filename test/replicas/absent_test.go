@@ -15,12 +15,13 @@ import (
 func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 	longUnderRace(t)
 	for name, test := range map[string]struct {
-		restarts int    // of the tap, in the lost time; it then uses a lane's number again
+		restarts int    // of the tap, in the lost time, so that its next lane's number is taken
 		cutOff   bool   // the tap keeps running, and misses the seal that closes its lane
 		late     string // a node that keeps its disk, and starts during the wait
 		together bool   // the three start again with the fourth
 		amended  bool
 		expired  bool // the receipts of the lost time
+		waited   bool // the lost time had such a wait too
 	}{
 		"plainly":                               {},
 		"with an amendment":                     {amended: true},
@@ -32,6 +33,7 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 		"a closed lane is opened again":         {restarts: 2},
 		"a closed lane is, and all four return": {restarts: 2, together: true},
 		"a closed lane goes on":                 {cutOff: true},
+		"the lost time had a wait":              {waited: true, restarts: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -39,7 +41,7 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 				if test.expired {
 					flags = append(flags, "--policy=receipt_window=12s")
 				}
-				c, displaced := unwatched(t, flags...), test.restarts > 0 || test.cutOff
+				c := unwatched(t, flags...)
 				c.WaitSealed(1)
 				time.Sleep(2 * time.Second)
 				kept := []string{"replica-3", test.late}
@@ -51,6 +53,12 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 				restored := slices.DeleteFunc(c.Names(), func(name string) bool { return slices.Contains(kept, name) })
 				restoreDisks, restoreAccord := c.backUpAll(restored...), c.BackupAccord()
 				var sealed []bubble.Answer
+				if test.waited {
+					c.Crash(c.Names()...)
+					sealed = append(sealed, c.startThreeAfterAPowerCut())
+					c.Restart("replica-3")
+					c.WaitReady("replica")
+				}
 				for range test.restarts {
 					c.Restart("tap")
 					sealed = append(sealed, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
@@ -83,7 +91,7 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 				if _, err := c.Ledger().Epochs(t.Context(), 1, 0); err == nil {
 					t.Error("a reader is told of fewer verdicts than before")
 				}
-				if bubble.Within(6*time.Second, func() bool { return c.Progress().Published > 1 }) {
+				if bubble.Within(8*time.Second, func() bool { return c.Progress().Published > 1 }) {
 					t.Fatal("epoch 2 has a second root")
 				}
 
@@ -95,9 +103,6 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 				}
 				c.WaitReady("replica")
 				time.Sleep(3 * time.Second)
-				if displaced { // A tap serves no more once a seal has left out what it released.
-					c.Restart("tap")
-				}
 				after := c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
 				c.WaitClosed(c.Progress().Sealed + 2)
 				for i, e := range c.Epochs()[:last] {
@@ -112,16 +117,9 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 				if !test.expired && !test.cutOff {
 					c.WantSealed(sealed...)
 				}
-				if !displaced {
-					c.wantNoRecordsLost("no lane has two histories")
-					if !test.expired {
-						c.WantSealed(meanwhile)
-					}
-				} else {
-					c.waitRecordsLost("tap-0")
-					r, err := evidence.ParseReceipt(meanwhile.Receipt)
-					c.must(err)
-					_, _ = c.Ledger().Complain(t.Context(), r.Release)
+				c.wantNoRecordsLost("no lane has two histories")
+				if !test.expired {
+					c.WantSealed(meanwhile)
 				}
 				c.WaitClosed(c.Progress().Sealed + 2)
 				c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool {
@@ -137,13 +135,7 @@ func TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
-		time.Sleep(2 * time.Second)
-		restore := c.backUpAll(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
-		c.Restart("tap")
-		c.Chat(2)
-		c.Kill("replica-3")
-		restore()
-		c.startThreeAfterAPowerCut()
+		c.useALaneTwice()
 		heal := c.CutPort(c.Node("replica-3").Addr, c.Names("replica")[:3]...)
 		c.Restart("replica-3")
 		time.Sleep(6 * time.Second)

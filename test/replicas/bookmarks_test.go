@@ -324,23 +324,12 @@ func TestThreeSoundReplicasServeAfterAPowerCutAndDecideNothingWithoutTheFourth(t
 	}
 }
 
-// In the lost time the tap had opened its second lane, which only the fourth replica remembers.
+// In the lost time the tap had opened a lane, which only the fourth replica remembers. A wrong clock gives it that number again.
 func TestALaneThatARestoredTapOpensAgainIsNoFork(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
-		time.Sleep(2 * time.Second)
-		restore := c.backUpAll(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
-		c.Restart("tap")
-		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
-		lost := c.receipt(0).Release
-		c.Kill("replica-3")
-		restore()
-		c.startThreeAfterAPowerCut()
-		later := c.receipt(0).Release
-		if later.Lane != lost.Lane {
-			t.Fatalf("the lanes are %v and %v", lost.Lane, later.Lane)
-		}
+		lost, later := c.useALaneTwice()
 		c.Restart("replica-3")
 		c.waitRecordsLost("tap-0")
 		for _, release := range []wire.Release{lost, later} {

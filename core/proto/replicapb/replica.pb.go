@@ -1567,6 +1567,7 @@ type Link struct {
 	Silence       int64                  `protobuf:"varint,4,opt,name=silence,proto3" json:"silence,omitempty"` // nanoseconds
 	Build         string                 `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`      // these two are the wire.Running of the lane's claim
 	BuildSince    int64                  `protobuf:"varint,6,opt,name=build_since,json=buildSince,proto3" json:"build_since,omitempty"`
+	SkipTo        uint64                 `protobuf:"varint,7,opt,name=skip_to,json=skipTo,proto3" json:"skip_to,omitempty"` // the dated number that the tap's next lane must have, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1639,6 +1640,13 @@ func (x *Link) GetBuild() string {
 func (x *Link) GetBuildSince() int64 {
 	if x != nil {
 		return x.BuildSince
+	}
+	return 0
+}
+
+func (x *Link) GetSkipTo() uint64 {
+	if x != nil {
+		return x.SkipTo
 	}
 	return 0
 }
@@ -2363,7 +2371,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\bupgraded\x18\v \x01(\x04R\bupgraded\"V\n" +
 	"\rStatusRequest\x12/\n" +
 	"\x05known\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\x05known\x12\x14\n" +
-	"\x05prove\x18\x02 \x01(\bR\x05prove\"\x8f\x01\n" +
+	"\x05prove\x18\x02 \x01(\bR\x05prove\"\xa8\x01\n" +
 	"\x04Link\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\x04R\x04lane\x12\x10\n" +
@@ -2371,7 +2379,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\asilence\x18\x04 \x01(\x03R\asilence\x12\x14\n" +
 	"\x05build\x18\x05 \x01(\tR\x05build\x12\x1f\n" +
 	"\vbuild_since\x18\x06 \x01(\x03R\n" +
-	"buildSince\"7\n" +
+	"buildSince\x12\x17\n" +
+	"\askip_to\x18\a \x01(\x04R\x06skipTo\"7\n" +
 	"\bLinkList\x12+\n" +
 	"\x05links\x18\x01 \x03(\v2\x15.tapseal.replica.LinkR\x05links\"8\n" +
 	"\n" +

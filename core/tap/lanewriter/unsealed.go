@@ -191,7 +191,7 @@ func (u *Unsealed) Kept(latest quorum.LaneSize, wanted *pb.WantedRecords) (lanes
 	for i, r := range u.runs {
 		number := r.claim.Lane.Number
 		if i == 0 || u.runs[i-1].claim.Lane.Number != number {
-			if i > 0 && u.runs[i-1].claim.Lane.Number+1 == number {
+			if i > 0 && r.claim.Lane.MayFollow(u.runs[i-1].claim.Lane.Number) {
 				lanes[len(lanes)-1].Committed = r.previous
 			}
 			lanes = append(lanes, &pb.KeptLane{Claim: wire.Marshal(&r.claim), Live: u.firstLive > 0 && number >= u.firstLive})

@@ -46,7 +46,7 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 		out, err = inc.logStore.Append(head, batch.From, batch.Records)
 	}
 	switch {
-	case errors.Is(err, ErrFenced):
+	case errors.Is(err, ErrFenced) || errors.Is(err, ErrMustEnd):
 		return &pb.Ack{Status: pb.Ack_FENCED}, nil
 	case errors.Is(err, logstore.ErrBadRecords):
 		return nil, err

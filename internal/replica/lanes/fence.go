@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 //   - as many replicas as two majorities share tell it that they have fenced the lane (see wire.Accord.Overlap).
 //
 // A fence may reach only some replicas, if the tap comes back at that moment. lanewriter says what the tap does then.
+
+// ErrMustEnd, from [Hooks].Admit, has the tap told that its lane is fenced, though no majority has fenced it yet.
+var ErrMustEnd = errors.New("the tap must go on in a new lane")
 
 // groundsTimeout is how long a replica looks for grounds. It leaves time to answer the question that asked for the fence.
 const groundsTimeout = shortTimeout / 2

@@ -277,6 +277,11 @@ func (inc *incarnation) raiseFlags(heads []wire.Head, flags func(*wire.Head) log
 
 // sweep frees the files and the memory of expired records and lanes.
 func (inc *incarnation) sweep() error {
+	for _, id := range inc.logStore.Lanes() { // The store cannot tell by itself that the numbers before these were skipped.
+		if id.IsDated() && inc.believeRetired(id) {
+			inc.logStore.Retire(id)
+		}
+	}
 	err := inc.logStore.Sweep()
 	lanes := inc.logStore.Lanes()
 	inc.mu.Lock()

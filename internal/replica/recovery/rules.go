@@ -149,6 +149,13 @@ func (v *View) omittedReplicas() []string {
 	return v.names(func(n *Node) bool { return n.Omitted })
 }
 
+// MayHaveMissedASeal reports whether a replica that is awaited may have a seal of which a tap knows nothing, or another history
+// of its lane. The tap must then write to a new lane, so this holds up no action.
+func (v *View) MayHaveMissedASeal(tap string) bool {
+	ran := func(n *Node) bool { return n.Name == tap && n.KeptRunning }
+	return len(v.omittedReplicas()) > 0 && !(v.heardEveryPledge() && v.any(ran))
+}
+
 // voters makes reveals wait for every checker, or for two that kept running. Any verdict that the replicas have forgotten
 // has the vote of one of those, which brings its copy.
 func (v *View) voters() []string {

@@ -2,8 +2,10 @@ package rules
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/recovery"
 )
@@ -14,9 +16,34 @@ import (
 //   - They decide no slot until they have copied from the fourth, or a rollback is ruled out: see package recovery.
 //   - A node that remembers more than they do is not heard meanwhile, and they take no more records. It stops them for good
 //     only if the fourth has no more either.
-//   - They take the seals that the fourth brings, as any replica does that has lagged. What they have served goes into the
-//     next epoch, unless one of those seals has closed its lane, or has another history of it. Then its records are lost.
-//   - A tap that was restored with them may open a lane whose number the fourth has seen used. That is no fork.
+//   - They take records only in lanes of which the fourth can know nothing: those with a dated number, claimed since they
+//     started. It may have sealed any other lane, or another history of it. Only a tap that is sure to have missed no seal goes on in its lane.
+//   - They take the seals and the lanes that the fourth brings, as any replica does that has lagged. What they have served
+//     goes into the next epoch.
+//   - A wrong clock can give a dated number that is taken, or has been skipped. That lane's records are lost, and it is no fork.
+
+// SkipTo returns the number that a tap's next lane must have while a replica is awaited, and otherwise 0. It is 0 too if
+// the clock is behind the last seal, as it may be after a power cut.
+func (s State) SkipTo() uint64 {
+	if !s.LacksAReplica() || uint64(s.Wall.UnixMilli())+uint64(time.Minute.Milliseconds()) < s.lastSeal().UnixMilli {
+		return 0
+	}
+	return wire.DatedLane(s.Wall)
+}
+
+// checkNumber returns an error unless a tap may claim a lane with a new number. After [ErrConflict] it asks for another.
+func (s State) checkNumber(id wire.LaneID) error {
+	tooLate := id.Number > s.LatestLane(id.Tap)+1 && id.Number > wire.DatedLane(s.Wall.Add(evidence.LongestPutOff))
+	if id.Number < s.LatestLane(id.Tap) || tooLate || s.LacksAReplica() && !id.IsDated() {
+		return ErrConflict
+	}
+	return nil
+}
+
+// IsOfTheWait reports whether an awaited replica can know nothing of a lane.
+func (s State) IsOfTheWait(id wire.LaneID) bool {
+	return id.IsDated() && id.Number > beforeWait.named(id.Tap).get(s)
+}
 
 // AbsentReplicas names those without which this replica has caught up, and from which it has not copied since.
 func (s State) AbsentReplicas() []string {
@@ -74,9 +101,9 @@ func (s State) oweIfServed(end recovery.LaneEnd) []kv.Entry {
 	return []kv.Entry{owed.at(end.Lane).entry(debt{Debt: recovery.Debt{LaneEnd: end, Epoch: s.LastSealed() + 1}})}
 }
 
-// isDisplaced reports, at the end of the wait, whether a forgotten seal has another history of a lane.
+// isDisplaced reports, at the end of the wait, whether a forgotten seal has another history of a lane, or has skipped it.
 func (s State) isDisplaced(id wire.LaneID) bool {
-	return s.wasUsedTwice(id) && (s.hasEnded(id) || HeadIn(s.Seal(s.LastSealed()), id).Size > 0)
+	return s.IsReopened(id) && s.IsSkipped(id) || s.wasUsedTwice(id) && (s.hasEnded(id) || HeadIn(s.Seal(s.LastSealed()), id).Size > 0)
 }
 
 // IsReopened reports whether a lane was claimed while a replica was awaited.

@@ -57,7 +57,7 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		signer = f.Signer
 	case *evidence.Probe:
 		signer = f.Signer
-		if f.Lane.Number > s.LatestLane(f.Lane.Tap) {
+		if f.Lane.Number > 0 && !s.IsClaimed(f.Lane) {
 			err = fmt.Errorf("%w: lane %s was never opened", ErrNotYet, f.Lane)
 		}
 	case *evidence.ProbeReport:
@@ -149,8 +149,11 @@ func (s State) admitLane(claim *wire.LaneClaim) error {
 	if s.Withdrawn(claim) {
 		return ErrWithdrawn
 	}
-	if claim.Lane.Number <= s.LatestLane(tap) {
+	if claim.Lane.Number == 0 || s.IsClaimed(claim.Lane) {
 		return nil
+	}
+	if err := s.checkNumber(claim.Lane); err != nil {
+		return err
 	}
 	if _, listedAgain := s.Accord.Directory().StayingNode(tap); s.isRetired(tap) && !listedAgain {
 		return fmt.Errorf("an amendment has retired %s", tap)

@@ -191,9 +191,9 @@ func (s State) MayReplaceBookmark(holder string, count uint64) bool {
 // WantsBookmark reports whether something waits for a later bookmark than one with some count.
 func (s State) WantsBookmark(count uint64) bool { return max(s.Pledged(), leastKey.get(s)) > count }
 
-// hasEnded reports whether a seal has closed a lane.
+// hasEnded reports whether a seal has closed a lane, or skipped it.
 func (s State) hasEnded(id wire.LaneID) bool {
-	return id.Number <= s.LatestLane(id.Tap) && !s.IsOpen(id)
+	return s.lastSeal().ClosedEarlier(id) || closedLanes.at(id).exists(s)
 }
 
 // coldEpochOf returns the epoch that was open at a lane's last cold start, or else the one that is open now.
@@ -205,7 +205,7 @@ func (s State) lacksRecords(end recovery.LaneEnd, size func(wire.LaneID) uint64)
 	held := size(end.Lane)
 	if closed, ok := s.Closed(end.Lane); ok {
 		held = closed.Size
-	} else if s.hasEnded(end.Lane) { // The epoch that says where is lost.
+	} else if s.hasEnded(end.Lane) { // The epoch that says where is lost, or the lane was displaced.
 		return false
 	}
 	tagged := func(claim *wire.LaneClaim) bool { return claim != nil && claim.Tag() == end.Tag }

@@ -48,7 +48,7 @@ func (s State) LanesToKeep(cut Cut) map[wire.LaneID]bool {
 	kept := map[wire.LaneID]bool{}
 	for _, edge := range ended {
 		id := edge.Previous.Lane
-		resent := id.Number < s.LatestLane(id.Tap) && s.endedEarlier(id) || !slices.Contains(s.tapsInService(), id.Tap)
+		resent := s.isSuperseded(id) && s.endedEarlier(id) || !slices.Contains(s.tapsInService(), id.Tap)
 		waited := crowded || s.Now()-s.timeOf(gaps.at(id)) >= evidence.LongestPutOff
 		forbidden := s.OpenPolicy().RestartBudget == 0 && id.Number == s.LatestLane(id.Tap) // Only closing it gives the finding.
 		due := (reported || forbidden || resent && waited) && (crowded || !s.AwaitsRecords(id.Tap))

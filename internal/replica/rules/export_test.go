@@ -1,13 +1,16 @@
 package rules
 
-import "github.com/tapseal/tapseal/evidence"
+import (
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
 
 const (
 	MaxDarkProbes   = maxDarkProbes
 	MaxProbeReports = maxProbeReports
 )
 
-var Successor = successor
+func Successor(id wire.LaneID) wire.LaneID { return wire.LaneID{Tap: id.Tap, Number: id.Number + 1} }
 
 // Remembers reports whether the cache holds a count for an epoch.
 func (c *VoteCountCache) Remembers(epoch uint64) bool { return c.byEpoch[epoch] != nil }

@@ -31,9 +31,6 @@ const (
 	probeWait = 2 * time.Second
 )
 
-// successor returns the lane that the same tap opens next.
-func successor(id wire.LaneID) wire.LaneID { return wire.LaneID{Tap: id.Tap, Number: id.Number + 1} }
-
 // HasGap reports whether a lane is fenced, and the gap after it is not yet finished with.
 func (s State) HasGap(id wire.LaneID) bool { return gaps.at(id).exists(s) }
 
@@ -79,10 +76,9 @@ func (s State) IsRecording(heard LastHeard, tap string) bool {
 func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 	previous, limit := s.Seal(s.LastSealed()), s.OpenPolicy().Silence.Duration
 	for _, id := range slices.SortedFunc(maps.Keys(heard), wire.LaneID.Compare) {
-		superseded := id.Number < s.LatestLane(id.Tap)
 		timedOut := s.Now()-heard[id] >= limit
 		complaint := complaints.at(id).get(s)
-		if superseded || timedOut || complaint != nil || s.MustEnd(id) {
+		if s.isSuperseded(id) || timedOut || complaint != nil || s.MustEnd(id) {
 			edges = append(edges, Edge{Previous: HeadIn(previous, id), Fence: true, Lacks: complaint})
 		}
 	}
@@ -102,7 +98,7 @@ func (s State) OpenGap(id wire.LaneID, heard time.Duration) kv.Txn {
 func (s State) isFinished(id wire.LaneID) bool {
 	silent := s.isFound(laneTopic(evidence.TapSilent, id))
 	final := s.isConcealed(id) || s.isFound(laneTopic(evidence.TapReturned, id)) || silent && s.sightings(id) > 0
-	if s.LaneClaim(successor(id)) == nil {
+	if !s.isSuperseded(id) {
 		final = s.isRetired(id.Tap) && (final || !silent || s.isFound(laneTopic(evidence.TapRetired, id)))
 	}
 	_, closed := s.Closed(id)
@@ -132,7 +128,7 @@ type Link struct {
 func (s State) Links(heard LastHeard) (links []Link) {
 	lastHeard := map[string]time.Duration{} // on any live lane, since a claim alone does not end the one before
 	for id, at := range heard {
-		if s.IsOpen(id) && !s.HasGap(id) && id.Number < s.LatestLane(id.Tap) {
+		if s.IsOpen(id) && !s.HasGap(id) && s.isSuperseded(id) {
 			lastHeard[id.Tap] = max(lastHeard[id.Tap], at)
 		}
 	}

@@ -155,6 +155,9 @@ var (
 	absent   = prefix[string]{own + "absent/", text}
 	reopened = byLane(own+"reopened/", text)
 
+	// before-wait/TAP holds the tap's latest lane at the last cold start that lacked a replica.
+	beforeWait = prefix[uint64]{own + "before-wait/", expiredKey.codec}
+
 	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.
 	cosigned = prefix[*evidence.Endorsement]{own + "cosigned/", statement[evidence.Endorsement]()}
 

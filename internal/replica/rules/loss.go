@@ -108,6 +108,9 @@ func (s State) NoteColdStart(sizes map[wire.LaneID]uint64, absent ...string) kv.
 	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
 	change.Put = slices.Concat(change.Put, s.beginDoubt(), s.awaitBookmarks(), s.awaitRecords(), noteAbsent(absent...))
 	for _, tap := range s.tapsInService() {
+		if len(absent) > 0 || s.LacksAReplica() {
+			change.Put = append(change.Put, beforeWait.named(tap).entry(s.LatestLane(tap)))
+		}
 		if latest := s.LatestLane(tap); latest > 0 || s.LastSealed() > 0 { // The first start of all is cold too, and puts no lane in doubt.
 			lanes = append(lanes, wire.LaneID{Tap: tap, Number: latest})
 		}

@@ -98,7 +98,7 @@ func (o *Observer) resume(s State) {
 	v := observedKey.get(s)
 	for _, g := range v.gaps {
 		l := o.lane(s, g.lane)
-		l.closed = !s.IsOpen(g.lane) || s.HasGap(g.lane) || s.LaneClaim(successor(g.lane)) != nil
+		l.closed = !s.IsOpen(g.lane) || s.HasGap(g.lane) || s.isSuperseded(g.lane)
 		if !l.closed {
 			l.carried = g.away
 		}

@@ -418,7 +418,7 @@ func (o *Observer) timeGap(s State, id wire.LaneID, l *observedLane) {
 	if absence < l.absence && l.absence > betweenCalls && !o.caller(id.Tap).excused {
 		l.earlier += l.absence
 	}
-	l.absence, l.succeeded, l.endedAt = absence, laneClaims.at(successor(id)).exists(s), o.now
+	l.absence, l.succeeded, l.endedAt = absence, s.isSuperseded(id), o.now
 }
 
 // hasEnded reports whether a lane has a gap. A liar can keep a claim to the next lane for later, so a

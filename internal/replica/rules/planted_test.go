@@ -17,9 +17,9 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"close a lane that is not fenced", "seal.go", "Closed: closed,",
 			"Closed: closed || from.Lane.Number < s.LatestLane(from.Lane.Tap),"},
 		{"never close a lane", "seal.go", "Fence: s.HasGap(id)", "Fence: false"},
-		{"leave a closed lane open", "state.go", "if !e.Closed {", "if true {"},
+		{"leave a closed lane open", "lanes.go", "if !e.Closed {", "if true {"},
 		{"fence too soon", "gaps.go", "s.Now()-silences[i])", "s.Now()-2*silences[i])"},
-		{"fence no superseded lane", "gaps.go", "superseded := id.Number < s.LatestLane(id.Tap)", "superseded := false"},
+		{"fence no superseded lane", "gaps.go", "if s.isSuperseded(id) || timedOut", "if timedOut"},
 		{"forget a gap before its finding", "gaps.go", "final := s.isConcealed(id) ||", "final := true ||"},
 	} {
 		t.Run(p.name, func(t *testing.T) {

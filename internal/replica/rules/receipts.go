@@ -45,6 +45,9 @@ func (s State) Locate(id wire.LaneID, index uint64, seal func(epoch uint64) *wir
 			return Location{Expired: true}
 		}
 	} else if !s.IsOpen(id) {
+		if oldest := seal(first); first > 1 && oldest != nil && id.Number > 0 && oldest.ClosedEarlier(id) {
+			return Location{Expired: true} // The lanes on either side of this skipped number are forgotten, and it with them.
+		}
 		return Location{Unopened: true}
 	}
 	coversRecord := func(i int) bool { return HeadIn(seal(first+uint64(i)), id).Size > index }
@@ -68,7 +71,7 @@ func (s State) HasEverySeal() bool {
 func (s State) UnopenedLaneExhibit(release *wire.Release, cause evidence.Cause) *evidence.Exhibit {
 	tap := release.Lane.Tap
 	for e := range exhibits.under(cause.String()).under(tap).values(s) {
-		if e.Number > s.LatestLane(tap) && s.Accord.SignedWithOneKey(&e.NonInclusion.Release, release, wire.Tap) {
+		if id := (wire.LaneID{Tap: tap, Number: e.Number}); id.Number > 0 && !s.IsClaimed(id) && s.Accord.SignedWithOneKey(&e.NonInclusion.Release, release, wire.Tap) {
 			return e
 		}
 	}

@@ -189,7 +189,7 @@ func (s State) BeginReport(age, previousAge time.Duration) *wire.HeadReport {
 func (s State) ReportFilter() func(*wire.HeadReport) bool {
 	own := s.BeginReport(0, 0)
 	return func(r *wire.HeadReport) bool {
-		unopened := func(l wire.HeldLane) bool { return l.Size > 0 && l.Lane.Number > s.LatestLane(l.Lane.Tap) }
+		unopened := func(l wire.HeldLane) bool { return l.Size > 0 && !s.IsClaimed(l.Lane) }
 		return r.Epoch == own.Epoch && r.Previous == own.Previous && !slices.ContainsFunc(r.Lanes, unopened)
 	}
 }
@@ -242,10 +242,13 @@ func (s State) checkSeal(seal *wire.Seal) error {
 	if !s.hasOnlyLanesKeys(seal, previous) {
 		return errors.New("the seal has a head that is signed with a replaced key")
 	}
-	for _, id := range seal.Latest {
-		if id.Number > s.LatestLane(id.Tap) {
-			return fmt.Errorf("the seal has lane %s, which was never claimed", id)
+	for _, e := range seal.Cut {
+		if !s.IsClaimed(e.Head.Lane) {
+			return fmt.Errorf("the seal has lane %s, which was never claimed", e.Head.Lane)
 		}
+	}
+	if i := slices.IndexFunc(s.OpenLanes(), seal.ClosedEarlier); i >= 0 { // Even an empty one counts as a restart.
+		return fmt.Errorf("%w: the seal skips lane %s", ErrNotYet, s.OpenLanes()[i])
 	}
 	return errors.Join(s.checkOrders(seal), evidence.CheckAmendedInTime(s.Accord, previous, seal))
 }

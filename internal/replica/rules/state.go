@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -176,47 +174,6 @@ func (s State) CheckUnderReview(epoch uint64) error {
 		return fmt.Errorf("%w: epoch %d is not drawn", ErrNotYet, epoch)
 	}
 	return nil
-}
-
-// LatestLane returns the number of a tap's latest lane, or 0 if it has never claimed one.
-func (s State) LatestLane(tap string) uint64 { return laneClaims.under(tap).lastNumber(s) }
-
-// LaneClaim returns the first claim to a lane, or nil.
-func (s State) LaneClaim(id wire.LaneID) *wire.LaneClaim { return laneClaims.at(id).get(s) }
-
-// OpenLanes returns the lanes that have been claimed and that no seal has closed, in order.
-func (s State) OpenLanes() (ids []wire.LaneID) {
-	last := cmp.Or(s.Seal(s.LastSealed()), new(wire.Seal))
-	for _, e := range last.Cut {
-		if !e.Closed {
-			ids = append(ids, e.Head.Lane)
-		}
-	}
-	for _, tap := range s.Accord.Directory().NamesSince(wire.Tap, 0) {
-		for n, latest := last.LatestLane(tap)+1, s.LatestLane(tap); n <= latest; n++ {
-			ids = append(ids, wire.LaneID{Tap: tap, Number: n})
-		}
-	}
-	slices.SortFunc(ids, wire.LaneID.Compare)
-	return ids
-}
-
-// IsOpen reports whether a lane has been claimed, and no seal has closed it.
-func (s State) IsOpen(id wire.LaneID) bool {
-	_, closed := s.Closed(id)
-	return laneClaims.at(id).exists(s) && !closed
-}
-
-// Closed returns where a lane ended, if a seal has closed it.
-//
-// If that seal and its epoch's facts are lost, the lane ends in epoch 0, and beyond every record. Its receipts have
-// then expired, and none is missing.
-func (s State) Closed(id wire.LaneID) (ClosedLane, bool) {
-	closed, ok := closedLanes.at(id).lookup(s)
-	if !ok && passedKey.exists(s) && id.Number > 0 && cmp.Or(s.Seal(s.LastSealed()), new(wire.Seal)).ClosedEarlier(id) {
-		return ClosedLane{Lane: id, Size: math.MaxUint64}, true
-	}
-	return closed, ok
 }
 
 // page returns the values of the wanted entries that were written after a revision, oldest first. It stops at limit

@@ -42,7 +42,8 @@ type Seal struct {
 	Orders         []Order
 
 	time                       uint64
-	sinceFormat5, sinceFormat6 bool // it is under the rules of that data format, or later ones
+	reported                   []Lane // those of which some report has records
+	sinceFormat5, sinceFormat6 bool   // it is under the rules of that data format, or later ones
 }
 
 // A Record is what a challenge's proof shows of its lane.
@@ -237,7 +238,7 @@ func (a *Accord) published(r *reader) (s Seal) {
 		e.FromSize, e.From, e.Closed = r.u64(), r.totals(), r.bool()
 		s.Entries, leaves = append(s.Entries, e), append(leaves, r.since(head))
 	})
-	a.reasons(r, s)
+	a.reasons(r, &s)
 	a.signed(r, body, s.Epoch, "seal", "replica")
 	r.require(r.at-body <= 1<<20, "a seal is too large")
 	s.Root = treeRoot(leaves)

@@ -13,7 +13,7 @@ type held struct {
 
 // reasons reads a seal's reports and forks, and checks that they call for the seal. It accepts no fork, since no run of
 // the soak gives grounds for one.
-func (a *Accord) reasons(r *reader, s Seal) {
+func (a *Accord) reasons(r *reader, s *Seal) {
 	reports, signers := []map[Lane]held{}, map[string]bool{}
 	var lengths, times []uint64
 	r.each(func() {
@@ -24,6 +24,9 @@ func (a *Accord) reasons(r *reader, s Seal) {
 			lane := r.lane()
 			lanes[lane] = held{r.u64(), r.bool()}
 			r.require(lanes[lane].size == 0 || lane.Number <= latest(s.Latest)[lane.Tap], "a reported lane is left out")
+			if lanes[lane].size > 0 {
+				s.reported = append(s.reported, lane)
+			}
 		})
 		reports, signers[a.signed(r, body, s.Epoch, "head-report", "replica")] = append(reports, lanes), true
 	})
@@ -53,15 +56,22 @@ func latest(lanes []Lane) map[string]uint64 {
 	return numbers
 }
 
-// numbersLanesOn reports whether the lanes that are new in s are their taps' next ones, and whether s.Latest has the last of each.
+// numbersLanesOn reports whether the lanes that are new in s are their taps' next ones or have dated numbers, whether none that
+// has records is skipped, and whether s.Latest has the last of each.
 func (s Seal) numbersLanesOn(previous Seal) bool {
 	numbers := latest(previous.Latest)
 	for _, e := range s.Entries {
 		if !slices.ContainsFunc(previous.Entries, func(p Entry) bool { return p.Lane == e.Lane }) {
-			numbers[e.Lane.Tap]++
-			if e.Lane.Number != numbers[e.Lane.Tap] {
+			n, last := e.Lane.Number, numbers[e.Lane.Tap]
+			if dated := n > last && n >= 1e12 && n <= 9e12 && n%1000 == 0; n != last+1 && !dated {
 				return false
 			}
+			numbers[e.Lane.Tap] = n
+		}
+	}
+	for _, lane := range s.reported {
+		if lane.Number > latest(previous.Latest)[lane.Tap] && !slices.ContainsFunc(s.Entries, func(e Entry) bool { return e.Lane == lane }) {
+			return false
 		}
 	}
 	return len(s.Latest) == len(numbers) && maps.Equal(numbers, latest(s.Latest))

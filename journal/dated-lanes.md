@@ -1,0 +1,48 @@
+# Dated lanes
+
+## The problem
+
+After a power cut, three replicas serve while the fourth is dead. They cannot tell that from a restore in which the fourth has the only current disk. It may then bring seals that have used a tap's next lane numbers, or closed its present lane. A lane can have only one history, so [the answers of the wait were lost](bugs/three-restored-replicas-lose-what-they-serve.md).
+
+## The options
+
+Only the last was built. The others were weighed on paper.
+
+| Option | Outcome |
+|---|---|
+| Wait for the fourth | Loses nothing, and keeps every link down for one dead machine |
+| Have the tap write the displaced records again, in a later lane | Receipts name the lane, and vaults prune a closed lane's shards. Both would need an alias |
+| Reserve a spare number for each tap beforehand, or skip to the next million | The lost time may have had a wait too, and used the same number. Restoring one backup twice is enough |
+| A random number | Lanes are ordered, in seals and in pruning. It could be below those of the lost time |
+| Give every lane a number from the clock | One rule, and no wait to think of. But every restart would rest on the clocks, and numbers would stop counting restarts |
+| **During the wait, take records only in a lane whose number is the replicas' present second** | Chosen |
+
+Skipping numbers alone was not enough. A tap that kept running, cut off from the lost time, went on in a lane that a forgotten seal had closed. So that lane now ends too, which counts as a restart and cuts its open answers.
+It goes on only if the tap and every office and checker kept running, since one of them then holds the pledge of any seal. A dated lane from an earlier wait is as unsafe as any other, so each cold start notes the taps' latest lanes.
+
+The fourth's lanes fall between the old lane and the dated one. So a skipped number can get a claim from another replica, until a seal passes it.
+
+## What a cheat gains
+
+- **Hiding a lane.** Consecutive numbers had ruled that out. Now a seal is invalid if one of its own reports has records of a number that it skips, and a committed record is always in an honest report. A replica also endorses no seal that skips a claim which it holds, so an empty lane still counts as a restart.
+- **Serving under a skipped number.** Replicas take no claim to it from a tap, no records, and sign no voucher, so clients refuse its receipts. A complaint is treated as for any lane that was never opened.
+- **Hiding a gap.** A gap ends when the tap claims any later lane.
+- **A signal.** The number is the second highest of the replicas' clocks, in seconds, when the tap asks. That tells a client when the link restarted, which it sees anyway.
+- **Using the numbers up.** A thief of a tap's key could. So a tap's claim may be at most a day ahead of the replica's clock.
+
+Old seals keep their rule. The clients in Python and JavaScript never compare two seals, and did not change.
+
+## What is left
+
+The number is unused only if the clocks are later than every wait of the lost time. Replicas whose clocks are behind their last seal give no number, which covers a clock that was reset by the power cut. A clock that is set back by less can still meet such a wait. So the earlier handling stays: `records-lost`, and no accusation.
+
+## A wrong guess
+
+We ended the old lane by telling its tap that it was fenced. The lane store passes that on only once it has fenced the lane itself, since a liar could otherwise end any lane. The tap then waited for ever. The reason here is the replica's own, so it has its own error.
+
+## Tests that changed
+
+| Test | Change |
+|---|---|
+| `TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth` | Five cases wanted `records-lost`, and now want every answer. It watches for a second root for 8 s, and not 6 |
+| `TestALaneThatARestoredTapOpensAgainIsNoFork`, `TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied` | A number is no longer used twice by itself, so they set the clocks back. Their checks are the same |
