@@ -149,6 +149,12 @@ type Exchange struct {
 
 // Code describes the exchange's canonical encoding.
 func (x *Exchange) Code(c *canon.Coder) {
+	x.CodeHead(c)
+	c.Bytes(&x.Prompt)
+}
+
+// CodeHead describes the part of that before the prompt.
+func (x *Exchange) CodeHead(c *canon.Coder) {
 	c.U64(&x.Number)
 	c.Fixed(x.TextSalt[:])
 	c.Fixed(x.MetaSalt[:])
@@ -162,7 +168,6 @@ func (x *Exchange) Code(c *canon.Coder) {
 		x.Date, x.Legacy = Date(date&^notLegacy), date&notLegacy == 0
 	}
 	x.codeSettings(c)
-	c.Bytes(&x.Prompt)
 }
 
 // Nonce returns a random value from the tap, which an engine must work into all the arithmetic that earns credit, if

@@ -2,6 +2,7 @@
 package tenant
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -39,14 +40,25 @@ func Of(h *link.Headers) ID {
 // KeyOf is like [Of], but is the same for all the tenants that the holder of one key can make up. It is the zero ID if
 // the request has no key, or two different ones, of which only one may be checked.
 func KeyOf(h *link.Headers) ID {
-	var keys []string
+	if key := Key(h); key != "" {
+		return sha256.Sum256([]byte(key))
+	}
+	return ID{}
+}
+
+// Key returns the key itself that [KeyOf] stands for, or "".
+func Key(h *link.Headers) (key string) {
 	for i, name := range &link.HeaderNames {
-		if words := strings.Fields(h[i]); len(words) > 0 && slices.Contains(Credentials[:keyHeaders], name) {
-			keys = append(keys, words[len(words)-1]) // without "Bearer", which has many spellings
+		if h[i] == "" || !slices.Contains(Credentials[:keyHeaders], name) {
+			continue
 		}
+		var last string // without "Bearer", which has many spellings
+		for last = range strings.FieldsSeq(h[i]) {
+		}
+		if key != "" && last != "" && last != key {
+			return ""
+		}
+		key = cmp.Or(key, last)
 	}
-	if len(slices.Compact(keys)) != 1 {
-		return ID{}
-	}
-	return sha256.Sum256([]byte(keys[0]))
+	return key
 }

@@ -157,7 +157,10 @@ func (c *Client) Err() error { return *c.refusal.Load() }
 func (c *Client) OutOfSpace() bool { return c.outOfSpace.Load() }
 
 // CompressFast makes the client compress as a busy one does, for about a second.
-func (c *Client) CompressFast() { c.fastUntil.Store(c.now.Load() + idleTicks) }
+func (c *Client) CompressFast() {
+	c.fastUntil.Store(c.now.Load() + idleTicks)
+	c.busy.Store(true)
+}
 
 // run does the client's periodic work, once a tick.
 func (c *Client) run() {

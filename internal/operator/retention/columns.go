@@ -66,14 +66,17 @@ var (
 // A frameEncoder builds one frame's columns. Call reset, and then add for each piece.
 type frameEncoder struct {
 	columns
-	exchange uint64 // of the previous piece
+	exchange    uint64 // of the previous piece
+	transcripts []span // the parts of the hashes that have those, and so no repeats
 }
+
+type span struct{ from, to int }
 
 func (e *frameEncoder) reset() {
 	for i := range e.columns {
 		e.columns[i] = e.columns[i][:0]
 	}
-	e.exchange = 0
+	e.exchange, e.transcripts = 0, e.transcripts[:0]
 }
 
 // add adds a piece, with its origin unless from is nil.
@@ -92,7 +95,12 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	if from != nil {
 		flags |= originFlags[from.Kind]
 		if from.Kind == shard.Frames || from.Transcript != nil {
+			at := len(hashes)
 			flags, hashes = flags|hashedOriginFlags[from.Kind], shard.AppendField(hashes, from.Transcript)
+			if last := len(e.transcripts) - 1; last >= 0 && e.transcripts[last].to == at {
+				at, e.transcripts = e.transcripts[last].from, e.transcripts[:last]
+			}
+			e.transcripts = append(e.transcripts, span{at, len(hashes)})
 		}
 		if from.Copy != (copyRef{}) {
 			flags |= fromCopied

@@ -8,14 +8,13 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/flate"
-	"github.com/klauspost/compress/zstd"
 )
 
 func TestASegmentCanBeReadUpToAnyBlockWhicheverWayItWasCompressed(t *testing.T) {
 	noise := make([]byte, 100<<10)
 	rand.Read(noise)
 	blocks := [][]byte{noise, {0x28}, []byte("\x28\xb5\x2f\xfd"), bytes.Repeat([]byte("some words "), 20_000), noise[:300]}
-	for name, pool := range map[string]*sync.Pool{"fast": fastEncoders, "thorough": thoroughEncoders} {
+	for name, pool := range map[string]*sync.Pool{"fast": fastEncoders, "thorough": thoroughEncoders, "for packs": packEncoders} {
 		encoder := pool.Get().(compressor)
 		for first := range blocks { // each kind of block takes a turn at the start, by which a reader tells the two ways apart
 			var compressed, want bytes.Buffer
@@ -23,10 +22,6 @@ func TestASegmentCanBeReadUpToAnyBlockWhicheverWayItWasCompressed(t *testing.T) 
 			for i, block := range slices.Concat(blocks[first:], blocks[:first]) {
 				want.Write(block)
 				_, _ = encoder.Write(block)
-				if z, thorough := encoder.(*zstd.Encoder); thorough && i == 2 {
-					want.Write(block)
-					compressApart(z, &compressed, block)
-				}
 				_ = encoder.Flush()
 				got, err := new(Cache).decompress(bytes.Clone(compressed.Bytes()))
 				if err != nil || !bytes.Equal(got, want.Bytes()) {

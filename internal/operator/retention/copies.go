@@ -155,7 +155,7 @@ func (w *Writer) queueCopies(blocks []*copyBlock) {
 		b.piece = link.Piece{} // Free the text now, since the exchange keeps b until its next segment of frames.
 		s := w.client.beginSegmentAt(b.segment.placement, b.segment.name, b.segment.limit)
 		s.header.Block = b.Block
-		s.frame(&e.columns)
+		s.frame(&e)
 		s.flushBlock(b.conf)
 		s.release()
 	}

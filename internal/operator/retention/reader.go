@@ -418,8 +418,7 @@ func (r *reader) leaves(frames []columns, sample wire.Sample, record *wire.Recor
 // exchange began in this segment, and its request must be read and hashed.
 func (r *reader) transcript(p *part) (*link.Transcript, error) {
 	if p.from.Kind == shard.Frames || p.from.Transcript != nil {
-		t := new(link.Transcript)
-		return t, canon.Decode(p.from.Transcript, t.Code)
+		return readTranscript(p.from.Transcript)
 	}
 	x, _, err := r.request(p.pieces.Exchange, p.from)
 	if err != nil {

@@ -93,8 +93,7 @@ func (r *rations) ended(x *exchange, output int) {
 func (r *rations) creditOf(c room.Client) *credit { return &r.credits[c.Key%uint64(len(r.credits))] }
 
 func (w *Writer) clientOf(request *link.Exchange) room.Client {
-	key := tenant.KeyOf(&request.Headers)
-	return room.Client{Key: maphash.Comparable(clientSeed, key), Group: maphash.String(clientSeed, w.conn.Lane.Tap)}
+	return room.Client{Key: maphash.String(clientSeed, tenant.Key(&request.Headers)), Group: maphash.String(clientSeed, w.conn.Lane.Tap)}
 }
 
 // admit returns ErrShare unless a client has room for a prompt. If charge is set, it also charges for it.

@@ -7,9 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
-	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/squeeze"
 )
@@ -74,12 +71,7 @@ func (e *segmentState) leastFrames(open int) int {
 	return max(sizePerExchange*open, min(2*sizePerExchange*open, segmentSize))
 }
 
-// full reports whether the segment has grown large enough. A segment that reaches a quarter of the usual size within
-// one tick (250 ms) ends there. Such a busy connection has blocks that compress well anyway, and most samples fall in
-// them, so smaller segments make openings cheaper.
-func (e *segmentState) full() bool {
-	return e.size >= segmentSize || e.size >= segmentSize/4 && time.Since(e.began) < sleep.Tick
-}
+func (e *segmentState) full() bool { return e.size >= segmentSize }
 
 // A segment is a segment that is being written. It is one compressed stream, flushed at the end of each block, so even a
 // block of a few bytes is compressed against everything earlier in the segment. Its methods cannot fail, because
@@ -93,7 +85,6 @@ type segment struct {
 	encoder compressor
 	pool    *sync.Pool   // where the encoder is returned to
 	block   bytes.Buffer // the compressed bytes of the block being filled
-	encoded []byte       // scratch
 	sources []byte       // of a recipe, encoded
 	length  [binary.MaxVarintLen64]byte
 }
@@ -122,13 +113,10 @@ func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *
 	p.large = name.Stream.Kind.Large()
 	s := &segment{
 		segmentState: c.stateAt(p),
-		client:       c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: thoroughEncoders,
+		client:       c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: c.encodersFor(name.Stream.Kind),
 	}
 	s.limit = limit
 	apart := name.Stream.Kind == shard.Copies || name.Stream.Kind == shard.Shared
-	if name.Stream.Kind == shard.Bulk || c.busy.Load() && name.Stream.Kind != shard.Copies { // which readers join as zstd
-		s.pool = fastEncoders
-	}
 	s.encoder = s.pool.Get().(compressor)
 	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.placement.shape, Placement: s.placement.recorded}
 	if r := c.ring.Load(); hasTwins(len(r.vaults), r.codes) && !apart {
@@ -149,30 +137,33 @@ func (s *segment) field(b []byte) {
 	s.write(b)
 }
 
-// frame writes a frame's columns.
-func (s *segment) frame(f *columns) {
+// frame writes a frame's columns. Each is a kind of data of its own.
+func (s *segment) frame(f *frameEncoder) {
 	fast, isFast := s.encoder.(*squeeze.Encoder)
-	for i, column := range f {
-		if isFast && (i == 0 || len(column) >= ownBlockSize) {
-			s.flushEncoder()
-			fast.Kind, fast.NoMatches = i, i == metadataColumn
-		} else if len(column) >= ownTablesSize && i > 0 {
-			s.flushEncoder()
-		}
-		if z, thorough := s.encoder.(*zstd.Encoder); thorough && i == hashesColumn && len(column) >= 2*apartSize {
-			s.fieldApart(z, column)
-		} else {
+	for i, column := range f.columns {
+		if !isFast {
 			s.field(column)
+			continue
+		}
+		length := binary.AppendUvarint(s.length[:0], uint64(len(column)))
+		fast.Kind, s.size = headsColumn, s.size+len(length)+len(column)
+		fast.WriteBytes(length)
+		fast.Kind = i
+		switch i {
+		case textColumn:
+			_, _ = fast.Write(column)
+		case hashesColumn:
+			done := 0
+			for _, t := range f.transcripts {
+				_, _ = fast.Write(column[done:t.from])
+				fast.WriteBytes(column[t.from:t.to])
+				done = t.to
+			}
+			_, _ = fast.Write(column[done:])
+		default:
+			fast.WriteBytes(column)
 		}
 	}
-}
-
-// fieldApart is field for the thousands of transcripts with which a segment of slow answers begins. Every answer on the
-// link waits for them, and they have little in common, so they are compressed on several threads.
-func (s *segment) fieldApart(z *zstd.Encoder, b []byte) {
-	s.write(binary.AppendUvarint(s.length[:0], uint64(len(b))))
-	compressApart(z, &s.block, b)
-	s.size += len(b)
 }
 
 // flushEncoder ends the encoder's current block, so that the following bytes get entropy tables of their own.

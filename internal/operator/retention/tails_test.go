@@ -60,7 +60,7 @@ func TestSlowAnswersOpenWholeAcrossSegmentsCopiesRenewalsAndPauses(t *testing.T)
 	})
 }
 
-// So many transcripts are hashed and compressed in parts, by either kind of encoder. Later blocks follow those parts.
+// So many transcripts are hashed in parts, on a quiet gateway and on a busy one.
 func TestSegmentsThatBeginWithAThousandTranscriptsOpen(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		ring := vaulttest.Start(t, 4)

@@ -35,11 +35,6 @@ const (
 	// saved, so most quick answers are never hashed here, and nor are their requests. The limit keeps the first frames of a
 	// segment from having to hash all that the last segment held.
 	hashEvery = 32
-	// ownTablesSize is the size from which a column of a frame (see columns.go) is worth entropy tables of its
-	// own.
-	ownTablesSize = 512
-	// ownBlockSize is the same for package squeeze, which keeps its tables from one frame to the next.
-	ownBlockSize = 48
 )
 
 var errClosed = errors.New("the writer is closed")
@@ -221,7 +216,11 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	x.at, x.requestSegment = origin{Kind: shard.Requests, Block: w.requestBlock}, w.requests.header.Segment.Start
 	w.requests.add(request)
 	w.requested = max(w.requested, request.Number+1)
-	if w.requests.full() {
+	surges := w.requests.surges()
+	if surges { // It cannot wait for the client's next tick to notice that.
+		w.client.CompressFast()
+	}
+	if surges || w.requests.full() {
 		w.endRequests()
 	}
 	return nil
@@ -339,7 +338,7 @@ func (w *Writer) BeginFrame(f *link.Frame) *Confirmation {
 		p := w.client.placeFrom(int(w.first.Load()))
 		w.frames = w.client.beginSegmentAt(p, w.segmentName(shard.Frames, start), w.frameLimits.next(bound))
 	}
-	w.frames.frame(&w.encoder.columns)
+	w.frames.frame(&w.encoder)
 	w.client.textBytes.Add(int64(len(w.encoder.columns[textColumn])))
 	w.frames.flushBlock(conf)
 	w.lastFrame.Store(conf)
@@ -488,10 +487,10 @@ func (w *Writer) keepPieces(f *link.Frame) {
 	w.tailless, w.fullTails = w.tailless[:0], w.fullTails[:0]
 }
 
-// saveTranscript returns an exchange's transcript, encoded. The next call overwrites it. The caller holds framesMu.
+// saveTranscript returns an exchange's transcript, packed. The next call overwrites it. The caller holds framesMu.
 func (w *Writer) saveTranscript(x *exchange) []byte {
 	w.saved = canon.Append(w.saved[:0], x.hashes(w.client.self.Accord()).Code)
-	return w.saved
+	return packTranscript(w.saved)
 }
 
 // sequenceFrame adds a frame's confirmation to the sequence, after flushing the current block of requests if the

@@ -28,9 +28,9 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 
 	// A block of requests is flushed just as the frame asks for its compressor.
 	var late *Confirmation
-	usual := thoroughEncoders
-	thoroughEncoders = &sync.Pool{New: func() any {
-		thoroughEncoders = usual
+	usual := fastEncoders
+	fastEncoders = &sync.Pool{New: func() any {
+		fastEncoders = usual
 		request(2)
 		request(1 << 20) // beyond the limit of its segment
 		late = unconfirmed()[len(unconfirmed())-1]

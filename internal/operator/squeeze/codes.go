@@ -2,90 +2,148 @@ package squeeze
 
 import (
 	"encoding/binary"
-
-	"github.com/klauspost/compress/huff0"
+	"math/bits"
+	"slices"
 )
 
-// To build a Huffman code takes as long as to use it on several thousand bytes, and its table takes about a hundred. So a code
-// is kept for later blocks, and has room for every byte that they may have.
-
-// The forms of a column.
+// A code gives each of 256 values from 1 to longest bits. It begins with eight for each, and learns from the values that go
+// through it, in the same way for the writer and the reader. So every line of span and rebuild is part of the format.
+//
+// It counts the first values, and is rebuilt after 32, 128, 512 and 2,048 of them. From then on it counts the last
+// sampleSize of each period, and is rebuilt at its end.
 const (
-	plain = iota
-	withoutTable
-	withTable
+	longest      = 12
+	places       = 1 << longest
+	firstRebuild = 32
+	sampleSize   = 1 << 10
+	period       = 8 << 10
 )
 
+// Each kind of data has these codes.
 const (
-	// leastCoded is the size below which a column is left plain.
-	leastCoded = 24
-	// A code learns from all of the first learnFrom bytes. It is built again each time that it has seen four times
-	// as many, and at least once in rebuildAfter.
-	learnFrom    = 4 << 10
-	rebuildAfter = 24 << 10
+	byteCode = iota
+	symbolCode
+	sizeCode
+	kindCodes
 )
 
-// A code is the Huffman code of one column, in one kind of block.
 type code struct {
-	seen, next int // how many bytes it has been given in this stream, and at how many it is built again
+	seen, next int // how many values it has had, and at how many it is rebuilt
 	counts     [256]uint32
-	built      bool
-	sent       bool          // the stream has its table
-	table      huff0.Scratch // only holds it
+	entries    [256]entry
 }
 
-// learn takes in a column, and builds the code again if that is due.
-func (c *code) learn(column []byte, builder *huff0.Scratch) {
-	if c.seen == 0 {
-		c.counts, c.next = [256]uint32{}, 0
+// An entry has a value's bits, above eight bits that say how many.
+type entry uint32
+
+func (c *code) reset() { c.next = 0 }
+
+// span returns how many of the next values use the present entries, and whether they must be counted.
+func (c *code) span(most int) (n int, counted bool) {
+	if c.next == 0 {
+		c.seen, c.next, c.counts = 0, firstRebuild, [256]uint32{}
+		for v := range c.entries {
+			c.entries[v] = entry(v<<8 | 8)
+		}
+	} else if c.seen == c.next {
+		c.rebuild()
+		c.next = min(4*c.seen, c.seen+period)
 	}
-	young := c.seen < learnFrom
-	c.seen += len(column)
-	if !young && c.seen < c.next {
-		return
+	n = c.next - c.seen
+	counted = c.next < period || n <= sampleSize
+	if !counted {
+		n -= sampleSize
 	}
-	for _, b := range column {
-		c.counts[b]++
-	}
-	if c.seen < c.next {
-		return
-	}
-	var weights [256]uint32
-	for b, count := range c.counts {
-		weights[b], c.counts[b] = 8*count+1, count-count/2
-	}
-	c.built, c.sent, c.next = builder.BuildCTable(&weights) == nil, false, min(4*c.seen, c.seen+rebuildAfter)
-	c.table.TransferCTable(builder)
+	n = min(n, most)
+	c.seen += n
+	return n, counted
 }
 
-func (b *block) addPlain(column []byte) {
-	b.encoded = append(binary.AppendUvarint(b.encoded, uint64(len(column)<<4)), column...) // in the form plain, which is 0
+// rebuild shares the places among the values, a power of two for each, and halves the counts. A value first gets as
+// many as its count earns, rounded down. What is left goes to those that lost most by that. The result is within about a
+// hundredth of Huffman's, and needs no sorting.
+func (c *code) rebuild() {
+	var memory [256]uint8
+	var total uint32
+	var n uint8
+	for v, count := range &c.counts { // A value that has not been seen has one of the last places.
+		c.entries[v], memory[n] = lastPlaces[uint8(v)-n], uint8(v)
+		total, n = total+count, n+uint8(oneIf(count > 0))
+	}
+	seen := memory[:int(n-1)+1] // from 1 to 256
+	var earned [256]uint32      // in sixteenths of a place
+	var log [256]uint8          // of each value's places
+	spare, each := uint32(places-256), uint64(places-256)<<20/uint64(total)
+	for _, v := range seen {
+		earned[v] = 16 + uint32(uint64(c.counts[v])*each>>16)
+		log[v] = uint8(bits.Len32(earned[v]) - 5)
+		spare -= 1<<log[v] - 1
+		c.counts[v] -= c.counts[v] / 2
+	}
+	for _, least := range [...]uint32{28, 25, 23, 21, 18, 12} {
+		for _, v := range seen {
+			if has := uint32(1) << log[v]; earned[v] >= least*has && has <= spare && log[v] < longest-1 {
+				log[v], spare = log[v]+1, spare-has
+			}
+		}
+	}
+
+	var first [longest]uint32 // the next place for a value of each size; the largest come first
+	for _, v := range seen {
+		first[log[v]] += 1 << log[v]
+	}
+	for l, at := longest-1, uint32(0); l >= 0; l-- {
+		first[l], at = at, at+first[l]
+	}
+	for _, v := range seen {
+		c.entries[v] = entryAt(first[log[v]], log[v])
+		first[log[v]] += 1 << log[v]
+	}
 }
 
-// addCoded adds a column in a code, unless that would save too little.
-func (b *block) addCoded(column []byte, kind int, c *code) {
-	if len(column) < leastCoded {
-		b.addPlain(column)
-		return
+// entryAt returns the entry of a value that has 1<<log places, from the given one.
+func entryAt(place uint32, log uint8) entry {
+	return entry(bits.Reverse16(uint16(place))>>(16-longest))<<8 | entry(longest-log)
+}
+
+var lastPlaces = func() (entries [256]entry) {
+	for i := range entries {
+		entries[i] = entryAt(uint32(places-1-i), 0)
 	}
-	c.learn(column, &b.huffman)
-	b.huffman.TransferCTable(&c.table)
-	b.huffman.Reuse = huff0.ReusePolicyMust
-	var table, coded []byte
-	var err error
-	form := withoutTable
-	if !c.sent {
-		table, err = b.huffman.AppendTable(b.table[:0])
-		form = withTable
+	return entries
+}()
+
+func (c *code) count(values []byte) {
+	for _, v := range values {
+		c.counts[v]++
 	}
-	if err == nil {
-		coded, _, err = huff0.Compress1X(column, &b.huffman)
+}
+
+func (c *code) write(w *bitWriter, data []byte) {
+	for len(data) > 0 {
+		n, counted := c.span(len(data))
+		if counted {
+			c.count(data[:n])
+		}
+		for _, b := range c.writeFours(w, data[:n]) {
+			w.write(uint64(c.entries[b]>>8), uint(uint8(c.entries[b])))
+		}
+		data = data[n:]
 	}
-	if err != nil || !c.built || len(coded)+len(table)/4 >= len(column) { // Later blocks should repay the rest of the table.
-		b.addPlain(column)
-		return
+}
+
+// writeFours is [bitWriter.write] for as many bytes at a time as fit in a register. It returns those that are left over.
+func (c *code) writeFours(w *bitWriter, data []byte) []byte {
+	out := slices.Grow(w.bytes, 2*len(data)+8)
+	at, held, pending := len(out), w.bits, w.pending
+	out = out[:cap(out)]
+	for i := 3; i < len(data); i += 4 {
+		e0, e1, e2, e3 := c.entries[data[i-3]], c.entries[data[i-2]], c.entries[data[i-1]], c.entries[data[i]]
+		four := ((uint64(e3>>8)<<(e2&63)|uint64(e2>>8))<<(e1&63)|uint64(e1>>8))<<(e0&63) | uint64(e0>>8)
+		held, pending = held|four<<(pending&63), pending+uint(e0+e1+e2+e3)
+		binary.LittleEndian.PutUint64(out[at:at+8], held)
+		at, held, pending = at+int(pending&63/8), held>>(pending&56), pending&7
 	}
-	b.encoded = binary.AppendUvarint(b.encoded, uint64(len(column)<<4|kind<<2|form))
-	b.encoded = append(append(binary.AppendUvarint(b.encoded, uint64(len(table)+len(coded))), table...), coded...)
-	c.sent = true
+	w.bytes, w.bits, w.pending = out[:at], held, pending
+	return data[len(data)&^3:]
 }

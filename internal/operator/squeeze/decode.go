@@ -1,11 +1,10 @@
 package squeeze
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
-
-	"github.com/klauspost/compress/huff0"
+	"sync"
 )
 
 // Begins reports whether some bytes begin as a stream of this package does.
@@ -18,83 +17,170 @@ func Decode(dst, stream []byte) ([]byte, error) {
 	if !Begins(stream) {
 		return nil, errMalformed
 	}
-	d, start := decoder{rest: stream[1:]}, len(dst)
-	for len(d.rest) > 0 {
-		literals, sizes, high, low, longer := d.column(0), d.column(1), d.column(2), d.column(3), d.column(4)
-		if d.failed || len(high) != len(sizes) || len(low) != len(sizes) {
-			return nil, errMalformed
-		}
-		limit := len(dst) + window
-		for i, both := range sizes {
-			run := d.size(both>>4, &longer)
-			size, back := minMatch+d.size(both&long, &longer), 1+(int(high[i])<<8|int(low[i]))
-			if d.failed || run > len(literals) || back > len(dst)+run-start || len(dst)+run+size > limit {
+	d, start := decoders.Get().(*decoder), len(dst)
+	defer decoders.Put(d)
+	d.reset(stream[1:])
+	defer d.reset(nil)
+	for inBlock := false; inBlock || d.at < 8*len(d.stream); {
+		form := d.read(2)
+		inBlock = form != endItem
+		switch form {
+		case endItem:
+			d.plain(0)
+		case repeatItem:
+			size, back := d.number(longestRepeat), d.number(len(dst)-start)
+			if d.failed || size > back {
 				return nil, errMalformed
 			}
-			dst, literals = append(dst, literals[:run]...), literals[run:]
-			for from, end := len(dst)-back, len(dst)+size; len(dst) < end; { // A match may overlap itself.
-				dst = append(dst, dst[from:min(len(dst), from+end-len(dst))]...)
-			}
+			dst = append(dst, dst[len(dst)-back:][:size]...)
+		case bytesItem:
+			codes := &d.codes[d.read(2)]
+			dst = append(dst, d.decode(&codes[byteCode], d.spelling[:d.number(itemSize)])...)
+		case wordsItem:
+			dst = d.appendWords(dst)
 		}
-		dst = append(dst, literals...)
+		if d.failed || d.at > 8*len(d.stream) {
+			return nil, errMalformed
+		}
 	}
 	return dst, nil
 }
 
-// A decoder reads columns. Once it has failed, its results mean nothing.
+// A decoder reads one stream. Once it has failed, its results mean nothing.
 type decoder struct {
-	rest    []byte
-	failed  bool
-	tables  [Kinds][codedColumns]*huff0.Scratch
-	columns [codedColumns][]byte // memory for those that are coded
+	stream []byte
+	at     int // in bits; beyond the end, it reads zeros
+	failed bool
+	codes  [Kinds][kindCodes]readingCode
+
+	dictionary
+	columns
 }
 
-// number takes a uvarint from the start of b.
-func (d *decoder) number(b *[]byte) int {
-	n, size := binary.Uvarint(*b)
-	if size <= 0 || n >= (window+1)<<4 {
+var decoders = sync.Pool{New: func() any { return new(decoder) }}
+
+// A readingCode is a code, with a table from the next longest bits to the value that they begin with.
+type readingCode struct {
+	code
+	tabled int // code.next, when the table was made
+	table  [1 << longest]struct{ value, size uint8 }
+}
+
+func (d *decoder) reset(stream []byte) {
+	d.stream, d.at, d.failed, d.count = stream, 0, false, full
+	for i := range Kinds * kindCodes {
+		c := &d.codes[i/kindCodes][i%kindCodes]
+		c.reset()
+		c.tabled = 0
+	}
+}
+
+// peek returns at least the next 56 bits.
+func (d *decoder) peek() uint64 {
+	if i := d.at >> 3; i+8 <= len(d.stream) {
+		return binary.LittleEndian.Uint64(d.stream[i:]) >> (d.at & 7)
+	}
+	var last [8]byte
+	copy(last[:], d.stream[min(d.at>>3, len(d.stream)):])
+	return binary.LittleEndian.Uint64(last[:]) >> (d.at & 7)
+}
+
+func (d *decoder) read(n int) int {
+	value := d.peek() & (1<<n - 1)
+	d.at += n
+	return int(value)
+}
+
+func (d *decoder) number(most int) int {
+	below := d.read(5)
+	n := 1<<below | d.read(below)
+	if n > most || n <= 0 {
 		d.failed = true
 		return 0
 	}
-	*b = (*b)[size:]
-	return int(n)
+	return n
 }
 
-// size returns what a half of a step's sizes stands for.
-func (d *decoder) size(half byte, longer *[]byte) int {
-	if half < long {
-		return int(half)
-	}
-	return long + d.number(longer)
-}
-
-func (d *decoder) take(size int) (b []byte) {
-	if size > len(d.rest) {
+// plain skips to a whole byte, and returns the next n.
+func (d *decoder) plain(n int) []byte {
+	from := (d.at + 7) / 8
+	d.at = 8 * (from + n)
+	if from+n > len(d.stream) {
 		d.failed = true
 		return nil
 	}
-	b, d.rest = d.rest[:size], d.rest[size:]
-	return b
+	return d.stream[from:][:n]
 }
 
-// column reads the next column, which is the ith of its block.
-func (d *decoder) column(i int) []byte {
-	head := d.number(&d.rest)
-	size, kind, form := head>>4, head>>2%Kinds, head&3
-	if form == plain {
-		return d.take(size)
-	} else if i >= codedColumns || form > withTable {
+// span is [code.span], and also brings the table up to date. Bits that begin no value get a size of 0.
+func (c *readingCode) span(most int) (n int, counted bool) {
+	n, counted = c.code.span(most)
+	if c.tabled == c.next {
+		return n, counted
+	}
+	c.tabled = c.next
+	clear(c.table[:])
+	for v, e := range c.entries {
+		for bits, size := int(e>>8), uint8(e); bits < len(c.table); bits += 1 << size {
+			c.table[bits].value, c.table[bits].size = uint8(v), size
+		}
+	}
+	return n, counted
+}
+
+// decode fills a column with values of a code, and returns it.
+func (d *decoder) decode(c *readingCode, column []byte) []byte {
+	for rest := column; len(rest) > 0; {
+		n, counted := c.span(len(rest))
+		least := uint8(longest)
+		for i := 0; i < n; {
+			next, used := d.peek(), 0
+			for end := min(i+4, n); i < end; i++ {
+				found := c.table[next&(1<<longest-1)]
+				rest[i], next, used, least = found.value, next>>(found.size&63), used+int(found.size), min(least, found.size)
+			}
+			d.at += used
+		}
+		if counted {
+			c.count(rest[:n])
+		}
+		rest, d.failed = rest[n:], d.failed || least == 0
+	}
+	return column
+}
+
+func (d *decoder) appendWords(dst []byte) []byte {
+	d.makeRoom()
+	codes := &d.codes[d.read(2)]
+	symbols := d.decode(&codes[symbolCode], d.symbols[:d.number(itemWords)])
+	added := bytes.Count(symbols, []byte{newSymbol})
+	copy(d.low[:], d.plain(len(symbols)-added-bytes.Count(symbols, []byte{followerSymbol})))
+	sizes, spelled := d.decode(&codes[sizeCode], d.sizes[:added]), 0
+	for _, size := range sizes {
+		spelled += int(size)
+	}
+	if d.failed || spelled > itemSize {
 		d.failed = true
-		return nil
+		return dst
 	}
-	var err error
-	table, coded := &d.tables[kind][i], d.take(d.number(&d.rest))
-	if form == withTable {
-		*table, coded, err = huff0.ReadTable(coded, *table)
+	spelling := d.decode(&codes[byteCode], d.spelling[:spelled])
+	for i, size := range sizes {
+		d.words[d.count+uint(i)], spelling = binary.LittleEndian.Uint64(spelling[:8])&(1<<(8*uint(size))-1), spelling[size:]
 	}
-	if err == nil && *table != nil {
-		d.columns[i], err = (*table).Decoder().Decompress1X(slices.Grow(d.columns[i][:0], size)[:0:size], coded)
+
+	count, previous, lows := d.count, d.previous, 0
+	for _, symbol := range symbols {
+		number := uint(symbol)<<8 | uint(d.low[lows&(itemWords-1)])
+		number ^= (number ^ uint(d.follower[previous])) & -uint(oneIf(symbol == followerSymbol))
+		number ^= (number ^ count) & -uint(oneIf(symbol == newSymbol))
+		count, lows = count+uint(oneIf(symbol == newSymbol)), lows+oneIf(symbol > newSymbol)
+		if number < firstNumber || number >= count {
+			d.failed = true
+			return dst
+		}
+		d.follower[previous], previous = uint16(number), number
+		dst = binary.LittleEndian.AppendUint64(dst, d.words[number])[:len(dst)+sizeOf(d.words[number])]
 	}
-	d.failed = d.failed || err != nil || *table == nil || len(d.columns[i]) != size
-	return d.columns[i]
+	d.count, d.previous = count, previous
+	return dst
 }

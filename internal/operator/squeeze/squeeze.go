@@ -1,147 +1,192 @@
-// Package squeeze is the compression of a busy gateway. It is about as good as DEFLATE's fastest level on prompts, and
-// twice as fast. See journal/compression.md.
+// Package squeeze is the compression of frames, and of a busy gateway's prompts. It is about as good as DEFLATE's fastest
+// level on prose, and three times as fast. See journal/compression.md.
 //
-// It is LZ77 followed by Huffman coding, like the others. They spend most of their time on branches that the processor
-// cannot predict, since in prose every few bytes begin or end a match. This looks for matches only where words begin, in
-// loops that have no such branch (matches.go).
+// It cuts text into words, and numbers each word when it first appears. A word that comes again is written as its number, or
+// in a bit or two if it follows the same word as it did last time. That takes a few dozen instructions for a word, and no
+// branch that the processor could guess wrong (words.go). There is no search for longer repeats, except at the start of a
+// prompt, where system prompts and earlier turns are.
 //
 // # Format
 //
 // A stream is the byte 0xff, with which neither DEFLATE nor zstd can begin, and then blocks. It can be read up to the end
-// of any block. A block stands for at most 64 KiB of text, as a series of steps and then some literal bytes. A step copies
-// some literal bytes, and then a match from earlier in the stream's text. The block has five columns:
+// of any block. A block is a series of items, as bits from the lowest of each byte. Each item begins with two bits for its form:
 //
-//	literals  all the literal bytes
-//	sizes     for each step: how many literal bytes in the high four bits, and the match's size less 4 in the low four
-//	high      for each step: the high byte of one less than the distance back to the match
-//	low       likewise, the low byte
-//	longer    for each half of a size that is 15, in order: a uvarint to add to it
+//	0  the block ends, with zeros up to a whole byte
+//	1  bytes: a kind, a count, and so many bytes in the kind's code for bytes
+//	2  words: a kind, a count, and the columns of so many words
+//	3  a repeat: a size, and how far back in the stream's text it is
 //
-// Each begins with a uvarint: its size times 16, plus its block's kind times 4, plus one of these:
-//
-//	0  its bytes follow
-//	1  the size of what [huff0.Compress1X] makes of them follows, and then that, with no table
-//	2  the same, with a table
-//
-// A table holds for that column in the stream's later blocks of the same kind.
+// A kind has two bits. A number has five bits for its width, and then its bits below the highest. words.go has the columns,
+// and codes.go the codes, which are never sent: the reader learns them from the same symbols as the writer did.
 package squeeze
 
 import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
 	"io"
-	"sync"
-
-	"github.com/klauspost/compress/huff0"
+	"math/bits"
+	"slices"
 )
 
-// Kinds is how many kinds of block there are.
+// Kinds is how many kinds of data a stream can have.
 const Kinds = 4
 
+const magic = 0xff
+
+// The forms of an item.
 const (
-	magic = 0xff
-	// window is the most text in a block, and the furthest that a match may lie back.
-	window   = 1 << 16
-	minMatch = 4
-	// codedColumns is how many of the columns, from the first, may have a Huffman code.
-	codedColumns = 3
-	// long is the half of a size that goes on in the column of longer sizes.
-	long = 15
-	// slack follows an array whose loops read or write whole words beyond the part in use.
-	slack = 32
+	endItem = iota
+	bytesItem
+	wordsItem
+	repeatItem
+)
+
+const (
+	// itemSize is the most text in an item of bytes or words.
+	itemSize = 4 << 10
+	// After an item whose words are nearly all new, so much more of the same write goes as plain bytes. It is probably
+	// numbers, or base64.
+	noiseSize = 16 * itemSize
+	// openingSize is how many bytes of two prompts must be the same, for the later to repeat the earlier one's start.
+	openingSize = 96
+	// longestRepeat bounds the text that a few bytes of a stream can stand for.
+	longestRepeat = 1 << 16
 )
 
 // An Encoder writes one stream at a time. Call Reset first. It is large, so keep it for the next stream.
 type Encoder struct {
-	// Kind is that of the next block, and is below Kinds. Blocks of one kind should be alike, since they share Huffman codes.
+	// Kind is that of the next writes, and is below Kinds. Data of one kind should be alike, since it shares codes.
 	Kind int
-	// NoMatches says that the next block has too few to look for.
-	NoMatches bool
 
-	out   io.Writer
-	begun bool // the stream has its first byte
+	out     io.Writer
+	block   bitWriter
+	begun   bool // the block has an item
+	written int  // bytes of text in the stream
+	codes   [Kinds][kindCodes]code
+	prompts map[uint64]prompt // the latest that has each opening, by its hash
 
-	// text[:done] is the end of what has been encoded, and text[done:end] is the next block. The rest is left from
-	// earlier, and may be read but never decides what the output stands for.
-	done, end int
-	text      [2*window + slack]byte
-	// latest has, for the hash of a word's start, its latest position modulo window. Each is only a guess, and is checked.
-	latest [1 << hashBits]uint16
-	codes  [Kinds][codedColumns]*code
+	dictionary
+	columns
+	table        [1 << hashBits]uint16 // for a word's hash, the number of the latest such word
+	text, starts [itemSize + 16]byte   // of the item of words that is being written
 }
 
-// A block is the scratch space for encoding one. Encoders share them, so that they stay in the processor's caches.
-type block struct {
-	literals                 [window + slack]byte
-	sizes, high, low         [window / minMatch]byte
-	longer                   [window / 4]byte
-	literalCount, longerSize int
-	steps                    int
-
-	anchors    [stride + slack]byte
-	candidates [stride / 2]candidate
-	huffman    huff0.Scratch
-	table      [256]byte
-	encoded    []byte
+type prompt struct {
+	text []byte
+	at   int // in the stream's text
 }
 
-var blocks = sync.Pool{New: func() any { return new(block) }}
+var promptSeed = maphash.MakeSeed()
 
 // Reset begins a stream.
 func (e *Encoder) Reset(out io.Writer) {
-	e.Kind, e.NoMatches, e.out, e.begun, e.done, e.end = 0, false, out, false, 0, 0
-	for i := range e.codes {
-		for _, c := range e.codes[i] {
-			if c != nil {
-				c.seen, c.sent = 0, false
-			}
-		}
+	e.Kind, e.out, e.begun, e.written = 0, out, false, 0
+	e.block = bitWriter{bytes: append(e.block.bytes[:0], magic)}
+	clear(e.prompts)
+	e.count = full // The first words clear it.
+	for i := range Kinds * kindCodes {
+		e.codes[i/kindCodes][i%kindCodes].reset()
 	}
 }
 
-// Write adds text, and encodes a block whenever it has a full one.
-func (e *Encoder) Write(b []byte) (written int, err error) {
-	for written < len(b) && err == nil {
-		if e.end == 2*window {
-			copy(e.text[:window], e.text[window:])
-			e.done, e.end = e.done-window, window
-		}
-		n := copy(e.text[e.end:min(e.done+window, 2*window)], b[written:])
-		written, e.end = written+n, e.end+n
-		if e.Pending() == window {
-			err = e.Flush()
+// Write adds text. It never fails.
+func (e *Encoder) Write(text []byte) (int, error) {
+	for rest := text; len(rest) > 0; {
+		taken, noise := e.writeWords(rest)
+		rest, e.written = rest[taken:], e.written+taken
+		if noise || len(rest) < shortestWord {
+			n := min(len(rest), noiseSize)
+			e.WriteBytes(rest[:n])
+			rest = rest[n:]
 		}
 	}
-	return written, err
+	return len(text), nil
 }
 
-// Pending returns how many bytes the next Flush must encode.
-func (e *Encoder) Pending() int { return e.end - e.done }
+// WriteBytes adds data that has no words.
+func (e *Encoder) WriteBytes(data []byte) {
+	for part := range slices.Chunk(data, itemSize) {
+		e.beginItem(bytesItem, len(part))
+		e.codes[e.Kind][byteCode].write(&e.block, part)
+	}
+	e.written += len(data)
+}
+
+// WritePrompt adds text that may begin as an earlier prompt did. It must not change until the next Reset.
+func (e *Encoder) WritePrompt(text []byte) {
+	if len(text) < openingSize {
+		_, _ = e.Write(text)
+		return
+	}
+	if e.prompts == nil {
+		e.prompts = map[uint64]prompt{}
+	}
+	key := maphash.Bytes(promptSeed, text[:openingSize])
+	earlier := e.prompts[key]
+	e.prompts[key] = prompt{text, e.written}
+	same, back := commonPrefix(text, earlier.text), e.written-earlier.at
+	for left := same; left > 0; left -= longestRepeat {
+		e.begun = true
+		e.block.write(repeatItem, 2)
+		e.block.writeNumber(min(left, longestRepeat))
+		e.block.writeNumber(back)
+	}
+	e.written += same
+	_, _ = e.Write(text[same:])
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	size := min(len(a), len(b))
+	for n+64 <= size && bytes.Equal(a[n:n+64], b[n:n+64]) {
+		n += 64
+	}
+	for n < size && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func (e *Encoder) beginItem(form, count int) {
+	e.begun = true
+	e.block.write(uint64(form|e.Kind<<2), 4)
+	e.block.writeNumber(count)
+}
 
 // Flush ends the block, unless it is empty.
 func (e *Encoder) Flush() error {
-	if e.Pending() == 0 {
+	if !e.begun {
 		return nil
 	}
-	b := blocks.Get().(*block)
-	defer blocks.Put(b)
-	b.literalCount, b.steps, b.longerSize, b.encoded = 0, 0, 0, b.encoded[:0]
-	for from := e.done; from < e.end && !e.NoMatches; from = max(from+stride, e.done) {
-		anchors := e.findAnchors(b, from, min(stride, e.end-from))
-		e.takeMatches(b, e.findCandidates(b, from, anchors))
-	}
-	b.literalCount += copy(b.literals[b.literalCount:], e.text[e.done:e.end])
-	e.done = e.end
-
-	if !e.begun {
-		b.encoded, e.begun = append(b.encoded, magic), true
-	}
-	for i, column := range [codedColumns][]byte{b.literals[:b.literalCount], b.sizes[:b.steps], b.high[:b.steps]} {
-		if e.codes[e.Kind][i] == nil {
-			e.codes[e.Kind][i] = new(code)
-		}
-		b.addCoded(column, e.Kind, e.codes[e.Kind][i])
-	}
-	b.addPlain(b.low[:b.steps])
-	b.addPlain(b.longer[:b.longerSize])
-	_, err := e.out.Write(b.encoded)
+	e.block.write(endItem, 2)
+	e.block.writePlain(nil)
+	_, err := e.out.Write(e.block.bytes)
+	e.block.bytes, e.begun = e.block.bytes[:0], false
 	return err
+}
+
+// A bitWriter packs bits into bytes, from the lowest bit of each.
+type bitWriter struct {
+	bytes   []byte
+	bits    uint64 // those that fill no byte yet
+	pending uint   // how many; below 8
+}
+
+// write adds the n low bits of a value that has no others. n is at most 56.
+func (w *bitWriter) write(value uint64, n uint) {
+	w.bits, w.pending = w.bits|value<<w.pending, w.pending+n
+	w.bytes = binary.LittleEndian.AppendUint64(w.bytes, w.bits)[:len(w.bytes)+int(w.pending/8)]
+	w.bits, w.pending = w.bits>>(w.pending&^7), w.pending&7
+}
+
+// writeNumber adds a number from 1 to below 1<<32.
+func (w *bitWriter) writeNumber(n int) {
+	below := uint(bits.Len32(uint32(n)) - 1)
+	w.write(uint64(below)|(uint64(n)^1<<below)<<5, 5+below)
+}
+
+// writePlain adds zeros up to a whole byte, and then some bytes.
+func (w *bitWriter) writePlain(b []byte) {
+	w.write(0, -w.pending&7)
+	w.bytes = append(w.bytes, b...)
 }
