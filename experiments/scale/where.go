@@ -131,9 +131,10 @@ func (t *total) printLinks(bare *total, slowest int) {
 			continue
 		}
 		r, link := t.records[i], t.links[tap]
-		fmt.Printf("    %s on %s adds %.1f (bare %.1f, p50 %.1f): %d requests, signs in %v, tap %.2f cores, stolen %.2f, idle %.1f, waits for a core %.0f%%; p99s:",
+		sender := t.records[slices.IndexFunc(t.records, func(r record) bool { return r.Results[tap] != nil })]
+		fmt.Printf("    %s on %s adds %.1f (bare %.1f, p50 %.1f): %d requests, signs in %v, tap %.2f cores, stolen %.2f (from its sender %.2f), idle %.1f, waits for a core %.0f%%; p99s:",
 			tap, r.Host, added[tap], ms(bare.links[tap].FirstToken.At(99)), ms(link.FirstToken.At(50)), link.Sent, r.Signature,
-			r.Grown[tap][processorTime], r.Conditions.Stolen, r.Conditions.Idle, 100*r.Grown[wholeHost]["waiting for cpu"])
+			r.Grown[tap][processorTime], r.Conditions.Stolen, sender.Conditions.Stolen, r.Conditions.Idle, 100*r.Grown[wholeHost]["waiting for cpu"])
 		for _, node := range slices.Sorted(maps.Keys(r.Grown)) {
 			for _, name := range slices.Sorted(maps.Keys(r.Grown[node])) {
 				if stage, timed := strings.CutSuffix(name, "_seconds_count"); timed && r.Grown[node][name] >= 20 {
