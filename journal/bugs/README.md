@@ -880,6 +880,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A report did not say that a witness had seen another history](report-omits-a-witness-conflict.md)
 - [A note that was sent again showed twice](resent-notes-double.md)
 - [A restart of the office forgot that a witness had seen another history](restart-forgets-a-witness-conflict.md)
+- [The console denied a bundle that had just closed, and gave totals of zero after a start](console-denies-what-it-has-not-read.md)
 - [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
 - [A restarted office did not show the violations on its own disk](restarted-office-hides-its-kept-violations.md)
 - [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)

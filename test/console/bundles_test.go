@@ -216,3 +216,33 @@ func TestTheConsoleNamesATapOnceItsRetirementHasBegun(t *testing.T) {
 		}
 	})
 }
+
+// The console's own readings are held up, as they are for a second or more between any two.
+func TestTheConsoleGivesABundleAsSoonAsItsEpochIsClosed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s")
+		var held atomic.Bool
+		c.SetHooks("office-0", beforeEachCall(func(ctx context.Context, method string, _ any) {
+			for held.Load() && method == replicapb.Replica_Epochs_FullMethodName && sleep.For(ctx, 10*time.Millisecond) {
+			}
+		}))
+		c.Restart("office-0")
+		c.Chat(2)
+		c.WaitClosed(1)
+		time.Sleep(2 * time.Second)
+		held.Store(true)
+		defer held.Store(false)
+		next := c.Progress().Sealed + 1
+		c.Chat(2)
+		c.WaitClosed(next)
+		if err := wire.Unmarshal([]byte(c.Page(fmt.Sprintf("/api/v1/epochs/%d/bundle", next))), new(evidence.Bundle)); err != nil {
+			t.Errorf("the API gives no bundle: %v", err)
+		}
+		if page := c.Page(fmt.Sprintf("/downloads/epochs/%d", next)); !strings.HasPrefix(page, "PK") {
+			t.Error("the download is no ZIP file")
+		}
+		if page := c.Page(fmt.Sprintf("/api/v1/epochs/%d/bundle", next+9)); !strings.Contains(page, "has not been") {
+			t.Errorf("for a future epoch, it gives %.100q", page)
+		}
+	})
+}

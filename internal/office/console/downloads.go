@@ -43,14 +43,14 @@ To check it, with no network and without trusting the office:
 // epochDownload packs an epoch's bundle. One failed verdict is evidence by itself, so an epoch that has one need not be
 // closed.
 func (q *query) epochDownload() (any, error) {
-	e, err := q.evidence(q.pathNumber("epoch"))
+	b, counted, err := q.latestBundle(q.pathNumber("epoch"))
 	if err != nil {
 		return nil, err
 	}
-	if counted := e.Count(e.accord); !counted.Closed() && counted.Failures() == 0 {
+	if !counted.Closed() && counted.Failures() == 0 {
 		return nil, notFound("The evidence is complete once every challenge has a verdict. Try again shortly.")
 	}
-	bundle, err := q.bundleFile(e.Bundle)
+	bundle, err := q.bundleFile(b)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (q *query) findingDownload() (any, error) {
 // bundleFile returns the file of an epoch whose pages show b. Once a report gives the epoch's SHA-256, the file has that.
 func (q *query) bundleFile(b *evidence.Bundle) (file, error) {
 	epoch, data := b.Draw.Epoch, wire.Marshal(b)
-	if e := q.snapshot.Epoch(epoch); e.Archived() && sha256.Sum256(data) != e.Bundle {
+	if e := q.snapshot.Epoch(epoch); e != nil && e.Archived() && sha256.Sum256(data) != e.Bundle {
 		final, err := q.console.ledger.FinalBundle(q.Context(), epoch)
 		if err != nil {
 			return file{}, err

@@ -44,6 +44,14 @@ func total(epochs ...*evidence.Summary) (t Totals) {
 	return t
 }
 
+// totalsOf returns those of a period, or nil if the ledger has never been read. Zeros would say that nothing was served.
+func (s *snapshot) totalsOf(p standing.Period) *Totals {
+	if s.Read.IsZero() {
+		return nil
+	}
+	return new(total(p.Of(s.Epochs)...))
+}
+
 // An Epoch is one line of the list of epochs.
 type Epoch struct {
 	Epoch   uint64    `json:"epoch"`
@@ -235,13 +243,28 @@ func (q *query) challenge() (any, error) {
 
 // bundle returns a closed epoch's evidence, for "tapseal verify".
 func (q *query) bundle() (any, error) {
-	epoch := q.pathNumber("epoch")
-	e, err := q.evidence(epoch)
+	b, counted, err := q.latestBundle(q.pathNumber("epoch"))
 	if err != nil {
 		return nil, err
 	}
-	if !q.snapshot.Epoch(epoch).Closed() {
+	if !counted.Closed() {
 		return nil, notFound("The evidence is complete once every challenge has a verdict.")
 	}
-	return q.bundleFile(e.Bundle)
+	return q.bundleFile(b)
+}
+
+// latestBundle returns an epoch's verified bundle, with its count. Unless the snapshot has the epoch closed, it asks the
+// replicas: whoever has just seen it close must not be told, from a reading of a second ago, that there is none.
+func (q *query) latestBundle(epoch uint64) (b *evidence.Bundle, _ *evidence.Summary, _ error) {
+	e, err := q.snapshot.epoch(epoch)
+	switch {
+	case err == nil && e.Closed():
+		b, err = q.console.bundles.get(q.Context(), q.console.ledger, e)
+	case err == nil || epoch > q.snapshot.Last() && !q.snapshot.Complete.IsZero():
+		b, err = fetchBundle(q.Context(), q.console.ledger, epoch)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return b, b.Count(q.console.self.Accord()), nil
 }

@@ -50,7 +50,7 @@ type Overview struct {
 	standing.Standing
 	Summary   Summary           `json:"summary"`
 	Attention []Item            `json:"attention"`
-	Totals    Totals            `json:"totals"`
+	Totals    *Totals           `json:"totals"`
 	Assurance []standing.Bounds `json:"assurance"` // the claim about answers, at several levels of confidence
 	Links     []Link            `json:"links"`
 	Checkers  []Checker         `json:"checkers"`
@@ -133,7 +133,7 @@ func (q *query) overview() (any, error) {
 	due := standing.Due(q.accord, epochs, s.Age(s.Last()))
 	o := &Overview{
 		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: judged,
-		Totals: total(epochs...), Links: q.links(judged.Claims.Coverage, p.From), Checkers: q.checkers(), Replicas: *q.console.replicas.Load(),
+		Totals: s.totalsOf(judged.Range), Links: q.links(judged.Claims.Coverage, p.From), Checkers: q.checkers(), Replicas: *q.console.replicas.Load(),
 	}
 	o.Assurance = []standing.Bounds{} // A bound on no traffic would be 0, and would read as a pass.
 	if answers := judged.Claims.Answers; answers.Requests > 0 || answers.Bytes > 0 {

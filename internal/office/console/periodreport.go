@@ -35,7 +35,7 @@ type PeriodReport struct {
 	To     time.Time `json:"to,omitzero"`   // as asked for; zero for now
 	standing.Standing
 	Cautions []string        `json:"cautions"` // what a reader might wrongly take the report to cover
-	Totals   Totals          `json:"totals"`
+	Totals   *Totals         `json:"totals"`
 	Summary  Summary         `json:"summary"`
 	Findings []*Finding      `json:"findings"`          // newest first
 	Failing  Where           `json:"failing"`           // only the links and models that have failures
@@ -116,7 +116,7 @@ func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from
 	epochs := standing.Range.Of(s.Epochs)
 	r := &PeriodReport{
 		Accord: a.ID(), Made: now.UTC(), From: from.UTC(), To: to.UTC(), Standing: standing, Terms: a,
-		Totals: total(epochs...), Findings: []*Finding{}, Evidence: []EpochEvidence{},
+		Totals: s.totalsOf(standing.Range), Findings: []*Finding{}, Evidence: []EpochEvidence{},
 	}
 	for _, e := range epochs {
 		r.Evidence = append(r.Evidence, EpochEvidence{e.Epoch, e.Time.UTC(), e.Root, e.Bundle, uint64(e.Failures())})

@@ -291,14 +291,20 @@ func (b *bundleCache) get(ctx context.Context, l *ledger.Client, e *evidence.Sum
 	if b.kept != nil && b.kept.Draw.Epoch == e.Epoch && b.facts >= countFacts(e) {
 		return b.kept, nil
 	}
-	bundle, err := l.Bundle(ctx, e.Epoch)
-	if errors.Is(err, quorum.ErrNotYet) {
-		return nil, notFound("That epoch has not been drawn yet.")
-	} else if err != nil {
+	bundle, err := fetchBundle(ctx, l, e.Epoch)
+	if err != nil {
 		return nil, err
 	}
 	b.kept, b.facts = bundle, countFacts(bundle.Count(l.Self.Accord()))
 	return bundle, nil
+}
+
+func fetchBundle(ctx context.Context, l *ledger.Client, epoch uint64) (*evidence.Bundle, error) {
+	bundle, err := l.Bundle(ctx, epoch)
+	if errors.Is(err, quorum.ErrNotYet) {
+		return nil, notFound("That epoch has not been drawn yet.")
+	}
+	return bundle, err
 }
 
 func countFacts(e *evidence.Summary) uint32 {

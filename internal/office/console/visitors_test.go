@@ -119,6 +119,11 @@ func TestAnOfficeThatHasReadNothingDoesNotSayThatThereIsNothing(t *testing.T) {
 	if w := c.do("GET", apiPrefix+"/overview", ""); w.Header().Get("Tapseal-Incomplete") == "" {
 		t.Error("the overview is not marked")
 	}
+	for path, zero := range map[string]string{apiPrefix + "/overview": `"exchanges":0`, apiPrefix + "/report": `"exchanges":0`, "/technical": "On record"} {
+		if w := c.do("GET", path, ""); strings.Contains(w.Body.String(), zero) {
+			t.Errorf("%s has totals of zero", path)
+		}
+	}
 }
 
 func TestALogThatIsBeingRebuiltHasNoLatestCheckpoint(t *testing.T) {
