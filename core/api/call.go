@@ -3,6 +3,7 @@ package api
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
@@ -69,6 +70,7 @@ type Call struct {
 	Modest  bool         // another client has far more calls open, so a backend that is short of room should favour this one
 	Heavy   int          // 1 if its address has many bytes of open requests, and 2 if its key has
 	Metered bool         // the response should state its usage: see [openai.UsageHeader]
+	Arrived time.Time    // when its upload ended
 	Path    string
 	Model   *wire.Model
 
@@ -81,12 +83,14 @@ type Call struct {
 
 	// The backend's Start sets these.
 	Source  Source
-	Leases  string // for [openai.LeaseHeader]
-	Repeats int    // how many bytes of the request it keeps for the response
+	Watcher Watcher // may be nil
+	Leases  string  // for [openai.LeaseHeader]
+	Repeats int     // how many bytes of the request it keeps for the response
 
-	place  *place
-	cutFor wire.FinishReason       // why the backend ended the call early, if it did
-	cancel func(wire.FinishReason) // nil until Start returns
+	place   *place
+	written time.Duration           // from Arrived until the last part was
+	cutFor  wire.FinishReason       // why the backend ended the call early, if it did
+	cancel  func(wire.FinishReason) // nil until Start returns
 }
 
 // A Part is the next part of a response.
@@ -129,6 +133,7 @@ func (c *Call) Write(p *Part) bool {
 	c.waiting.Store(int64(len(out.body)))
 	c.setUnread(len(out.body) - out.largest)
 	if p.Last {
+		c.written = time.Since(c.Arrived)
 		c.ended.Store(true)
 	}
 	if !c.woken {

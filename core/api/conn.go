@@ -43,6 +43,7 @@ type conn struct {
 	ended      error         // what follows unread, if that is all
 	waited     time.Duration // for its turns, since it last had nothing more to read
 
+	blocked  time.Time // when a response last had to wait for the client
 	active   time.Time // when it last had a request or a response
 	deadline time.Time // when it is closed, unless that is zero
 	alarm    time.Time // when the timer fires
@@ -203,7 +204,7 @@ func (c *conn) readTurn(since time.Time) {
 		c.waited = 0
 		return
 	}
-	c.waited += c.w.now.Sub(since)
+	c.waited, c.w.came = c.waited+c.w.now.Sub(since), since
 	// Bytes that are sent and abandoned cost a flood nothing, and would keep the clients who are still there waiting.
 	if c.waited > tolerableLag && c.socket.wasReset() {
 		c.close()
@@ -287,6 +288,7 @@ func (c *conn) transmit() {
 // client that does not make room in time.
 func (c *conn) awaitClient(write func() error) {
 	var err error
+	c.blocked = time.Now()
 	c.hold(func() {
 		if write != nil {
 			err = write()

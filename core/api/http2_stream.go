@@ -167,7 +167,7 @@ func (c *http2Conn) sendStream(st *stream) (caughtUp bool) {
 
 // awaitWindow gives the client some time to make room for all that is unsent.
 func (c *http2Conn) awaitWindow(st *stream) {
-	st.sent, st.connSent = 0, c.dataSent
+	st.sent, st.connSent, c.blocked = 0, c.dataSent, time.Now()
 	st.setDeadline(time.Now().Add(c.server.ClientTimeout))
 }
 

@@ -39,6 +39,7 @@ const (
 // A scratch is the working memory of one loop. It serves many connections, and so stays in the processor's cache.
 type scratch struct {
 	now    time.Time // when the present turn began
+	came   time.Time // when what it reads was first seen
 	in     []byte    // what has been read
 	body   []byte    // what has been taken from a call
 	wire   []byte    // the bytes to write

@@ -100,4 +100,5 @@ func (c *Call) free() {
 	defer c.mu.Unlock()
 	c.server.answerBytes.add(c.place, -c.charged.Swap(0))
 	c.freed, c.output = true, output{}
+	c.tellWatcher()
 }

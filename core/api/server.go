@@ -313,6 +313,7 @@ func (s *server) start(st *stream, body []byte, fit func(int) bool) (*Call, *ope
 	}
 	call := &Call{
 		Salt:         salt,
+		Arrived:      st.arrived,
 		Request:      request.Request,
 		Shape:        request.Shape(),
 		Headers:      h.headers,

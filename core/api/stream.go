@@ -23,6 +23,7 @@ type stream struct {
 	place       place
 	reservation reservation // zero if it has none
 	began       time.Time
+	arrived     time.Time     // see [Call.Arrived]
 	stalled     time.Duration // what the server's stall clock read then
 	body        []byte
 	uploading   bool          // the body is wanted, and has not ended
@@ -100,7 +101,7 @@ func (st *stream) stopUpload() {
 // aside. Its connection is still read, and it costs nothing more if its client leaves first.
 func (st *stream) start() {
 	c, s, body := st.conn, st.conn.server, st.body
-	st.body = nil
+	st.body, st.arrived = nil, c.w.came
 	if len(body) <= largestStep && s.isOpen() {
 		call, e := s.start(st, body, st.reservation.fit)
 		st.started(call, e, len(body))

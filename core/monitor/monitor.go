@@ -82,6 +82,12 @@ func Of(read func() int64) func() float64 { return func() float64 { return float
 // Stage registers a histogram named <name>_seconds, for one stage of a request's path. It returns a
 // function to call when the stage ends, with the time at which it began.
 func (m *Metrics) Stage(name, help string) func(began time.Time) {
+	add := m.Histogram(name, help)
+	return func(began time.Time) { add(time.Since(began)) }
+}
+
+// Histogram is like Stage, for a caller that knows how long the stage took.
+func (m *Metrics) Histogram(name, help string) func(took time.Duration) {
 	const shortest, last = 125 * time.Microsecond, 22 // each bucket's bound is twice the one before, and the last has none
 	var counts [last + 1]atomic.Int64
 	var total atomic.Int64
@@ -99,8 +105,8 @@ func (m *Metrics) Stage(name, help string) func(began time.Time) {
 	}
 	m.add("histogram", name, help, series{name + `_bucket{le="+Inf"}`, upTo(last)}, series{name + "_count", upTo(last)},
 		series{name + "_sum", func() float64 { return time.Duration(total.Load()).Seconds() }})
-	return func(began time.Time) {
-		took := max(time.Since(began), 0)
+	return func(took time.Duration) {
+		took = max(took, 0)
 		total.Add(int64(took))
 		counts[min(bits.Len64(uint64((took-1)/shortest)), last)].Add(1)
 	}

@@ -168,6 +168,7 @@ func (c *conn) appendFrame(m *commit) (ends bool) {
 			ends = true
 			r := c.end(x, p.Finish, m.endNonce, m.pieces[i].ending)
 			r.Credit, worked = s.credit(x, p, m.retained), worked || p.Finish == wire.Worked
+			x.noteEnd(r.Finish, m.retained)
 			p.Finish = r.Finish // the client, too, is told why the tap cancelled
 			if x.length.hold {
 				c.hold(x, r, m, p.Size())

@@ -48,6 +48,7 @@ type conn struct {
 	released chan struct{}           // closed once the connection's end has been released
 	room     *semaphore.Weighted     // of maxWaiting
 	sender   sender
+	times    untoldTimes
 
 	// releasing is held to hand over the connection's text, and so guards what session.handOver owns. It is taken before session.mu.
 	releasing sync.Mutex

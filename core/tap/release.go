@@ -109,6 +109,7 @@ func (c *conn) release(m *commit, err error) {
 	}
 	if err == nil {
 		s.committed(m.retained)
+		c.noteCommit(m)
 		c.commitWait.add(time.Since(m.retained))
 	}
 	if s.ticker == nil {

@@ -140,6 +140,7 @@ func (c *conn) send(now time.Time, withSlice bool) (more bool) {
 		out.due = earliest
 	}
 	out.due = out.due.Add(batchInterval)
+	out.msg.Times = c.times.take(out.msg.Times)
 	out.head, _ = proto.MarshalOptions{}.MarshalAppend(out.head[:0], &out.msg) // It has no string, and so cannot fail.
 	out.data, out.slice = canon.Append(out.data, out.batch.Code), out.slice[:0]
 	out.head = protowire.AppendVarint(protowire.AppendTag(out.head, dataField, protowire.BytesType), uint64(len(out.data)))

@@ -127,6 +127,8 @@ type exchange struct {
 	named  int // which of profiles its answer has
 	counts counts
 
+	ending ending // see times.go
+
 	preamble wire.Preamble // of its receipts
 	number   uint64        // unique in the lane, counting from 1
 	session  *session
@@ -156,7 +158,7 @@ func (x *exchange) bind(call *api.Call) {
 	x.call, x.streamed, x.everyRelease, x.unsigned = call, call.Streamed(), call.EveryRelease, call.Unsigned
 	x.wantsCounts, x.reportsLogprobs = call.WantsCounts, call.Shape.Reported > 0
 	x.response.Init(call)
-	x.response.Receipts = x
+	x.response.Receipts, call.Watcher = x, x
 }
 
 // newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.
@@ -422,6 +424,7 @@ func (s *session) maintain(ctx context.Context) error {
 			c.dropIfStuck()
 			c.slow = c.mostlyWaiting()
 			c.renewSeeds()
+			c.sendTimes()
 		}
 		s.mu.Unlock()
 		s.writer.Flush()

@@ -27,6 +27,7 @@ type Commands struct {
 	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
 	FollowUp   followUpCmd   `cmd:"" group:"Asking" help:"As the office, open further samples of a link."`
 	Explain    explainCmd    `cmd:"" group:"Asking" help:"As the operator, find the exchange behind a challenge, where it was served, and where a replay differs."`
+	Trace      traceCmd      `cmd:"" group:"Asking" help:"As the operator, say where a request spent its time."`
 	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"Give an upper bound on bad output, from the verdicts of a range of epochs."`
 	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples are needed to catch a given share of bad output."`
 	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List mismatches, missed reveals, gaps, concealment, dissent, lazy checkers, and what is overdue or over budget."`

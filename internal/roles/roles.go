@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/daemon"
@@ -34,6 +35,7 @@ type Flags struct {
 	ProxyCert         string        `type:"path" placeholder:"FILE" help:"Tap: the certificates of the proxies that end TLS in front of it, in PEM. It may change at any time."`
 	ProxyProtocolFrom []api.Network `placeholder:"ADDRESS" help:"Tap: the addresses or ranges of balancers that send the PROXY protocol."`
 	ForwardedForFrom  []api.Network `placeholder:"ADDRESS" help:"Tap: the addresses or ranges of balancers that end TLS and add X-Forwarded-For."`
+	RequestLog        string        `default:"requests.log" placeholder:"FILE" help:"Gateway: where to write a line for each request, or \"off\" (default: requests.log, in the data folder)."`
 	Capacity          int64         `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
 	Token             string        `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password (default: made in DATA/console-token)."`
 	ProxyToken        string        `env:"TAPSEAL_PROXY_TOKEN" help:"Office: the token of a proxy that signs people in, and says who they are."`
@@ -154,6 +156,11 @@ func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) err
 	idler := gateway.NewIdler(watching, self, workers)
 	engines := gateway.Engines{Requests: engine, Lacks: engine.Lacks, Starting: engine.Starting, Seeds: idler}
 	engines.SeedsFail, engines.Fleet = idler.Fails, engine.Service()
+	if filepath.IsAbs(f.RequestLog) {
+		engines.Log.File = f.RequestLog
+	} else if f.RequestLog != "" && f.RequestLog != "off" {
+		engines.Log.File = filepath.Join(self.Dir, f.RequestLog)
+	}
 	if len(f.Engine) > 0 {
 		go engine.HearOthers(watching, self)
 	}

@@ -285,7 +285,7 @@ func (c *Cluster) start(h *host) {
 
 	var flags nodeFlags
 	var cheats cheat.Set
-	err := parse(&flags, slices.Concat(c.flags[role], c.flags[h.Name], h.flags))
+	err := parse(&flags, slices.Concat([]string{"--request-log=off"}, c.flags[role], c.flags[h.Name], h.flags))
 	log := slog.New(slog.NewTextHandler(processLog{&c.log, r.Process}, &slog.HandlerOptions{Level: flags.LogLevel, ReplaceAttr: withoutTime}))
 	if err == nil {
 		cheats, err = cheat.Parse(flags.Cheat)

@@ -58,6 +58,7 @@ type Writer struct {
 	ended   error         // the context's error, once it has ended
 	changed sleep.Signal  // given when safe or err changes
 	streams []stream      // one for each replica, in the accord's order
+	lags    []lag         // likewise
 	keep    *Unsealed     // or nil
 	notify  func()        // or nil
 }
@@ -75,6 +76,7 @@ func New(ctx context.Context, self *node.Self, id wire.LaneID) *Writer {
 	limits.Silence = self.Policy().Silence.Duration
 	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, limits), streams: make([]stream, len(replicas))}
 	w.accord, w.checker, w.hurry = self.Accord, newHeadChecker(self.Key), make(chan struct{}, 1)
+	w.lags = make([]lag, len(replicas))
 	w.err.Store(new(error))
 	ctx, cancel := context.WithCancel(ctx)
 	for i, name := range replicas {
@@ -227,6 +229,7 @@ func (w *Writer) send(now time.Duration) {
 			s.conn.Post(w.sender.Next(i, now))
 		}
 	}
+	w.timeReplicas(now)
 	w.checkHeads()
 }
 

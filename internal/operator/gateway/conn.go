@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/operator/requestlog"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
@@ -24,6 +25,7 @@ type conn struct {
 	*gateway
 	stream   linkpb.Link_ConnectServer
 	writer   *retention.Writer
+	trace    *requestlog.Conn
 	flusher  flusher
 	outbox   outbox
 	renew    atomic.Uint64            // the renewal that the tap has asked for and the flusher has yet to finish, or 0
@@ -81,7 +83,7 @@ func (e *exchange) stop() {
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
 	c := &conn{gateway: g, stream: stream, writer: w, open: map[uint64]*exchange{}, holds: map[uint64]*hold{}}
-	c.outbox.changed = make(chan struct{}, 1)
+	c.outbox.changed, c.trace = make(chan struct{}, 1), new(requestlog.Conn)
 	return c
 }
 
@@ -109,6 +111,7 @@ func (c *conn) paceOf(x *link.Exchange) time.Duration {
 // start runs an exchange on the engine, or refuses it if its request could not be retained.
 func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 	c.begun.Add(1)
+	c.trace.Started(x.Number)
 	engine := c.engines.Requests
 	if e.isSeed {
 		engine = c.engines.Seeds
@@ -225,6 +228,9 @@ func (c *conn) addLocked(e *exchange, p *link.Piece) {
 		e.due = e.due.Add(time.Duration(len(p.Metadata)) * e.perMetadata)
 	}
 	beginsAnswer, endsAnswer := p.Profile != (wire.Hash{}), p.Finish != wire.Open && !e.isSeed
+	if beginsAnswer || endsAnswer {
+		c.trace.Output(p)
+	}
 	if beginsAnswer || endsAnswer || len(c.next) == smallFrame {
 		c.markDue()
 	}

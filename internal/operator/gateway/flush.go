@@ -187,6 +187,7 @@ func (c *conn) beginFlush(r round) {
 	c.arena, f.arena = f.arena[:0], c.arena
 	c.urgent, c.size = false, 0
 	pieces = c.putBackHeld(pieces)
+	c.trace.Flushed(f.frames+1, len(pieces), c.next)
 	c.putBack = len(c.next)
 	if c.putBack == 0 {
 		c.due = time.Time{}

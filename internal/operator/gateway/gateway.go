@@ -26,8 +26,10 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/operator/requestlog"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/proto/fleetpb"
+	"github.com/tapseal/tapseal/proto/logpb"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -54,6 +56,9 @@ type Engines struct {
 	// Fleet, if set, tells the operator's other nodes about the servers behind Requests.
 	Fleet fleetpb.FleetServer
 
+	// Log says where to write what became of each request.
+	Log requestlog.Options
+
 	// HideDelays keeps taps from being told that streams are behind the pace. Only a cheat sets it.
 	HideDelays bool
 }
@@ -73,6 +78,7 @@ type gateway struct {
 	capacity  uint32
 	line      line
 	retention *retention.Client
+	log       *requestlog.Log
 	started   time.Time
 	told      sync.Map // the names of the taps that have been told that the gateway is serving
 
@@ -102,6 +108,9 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	remembering.Go(func() { client.Remember(serving) })
 	g := &gateway{self: self, engines: engines, capacity: uint32(capacity), retention: client, started: time.Now()}
 	g.line.crowded, g.framesDue = engines.Crowded, make(chan struct{}, 1)
+	log, finishLog := requestlog.Open(self, engines.Log, client.Late)
+	defer finishLog()
+	g.log = log
 	g.observeEncoded = self.Stage("gateway_encode", "From flushing a frame to sending its shards and hashing its pieces.")
 	g.observeRetained = self.Stage("gateway_retain", "From flushing a frame to its confirmation by the vaults.")
 	self.SetReady(g.readyForTaps)
@@ -118,11 +127,13 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 		vaultpb.Gateway_Packs_FullMethodName: {wire.Gateway},
 		fleetpb.Fleet_Follow_FullMethodName:  {wire.Gateway},
 		fleetpb.Fleet_Slow_FullMethodName:    {wire.Gateway, wire.Vault},
+		logpb.RequestLog_Find_FullMethodName: {wire.Gateway, wire.Vault},
 	})
 	if engines.Fleet != nil {
 		fleetpb.RegisterFleetServer(srv, engines.Fleet)
 	}
 	vaultpb.RegisterGatewayServer(srv, client.Peers())
+	logpb.RegisterRequestLogServer(srv, log.Service())
 	linkpb.RegisterLinkServer(srv, g)
 	return self.RPC.Serve(serving, srv)
 }
@@ -181,6 +192,8 @@ func (g *gateway) Connect(stream linkpb.Link_ConnectServer) error {
 		return status.Error(codes.InvalidArgument, "a connection starts with its id, in a lane of the calling tap")
 	}
 	c := newConn(g, stream, g.retention.Writer(id))
+	c.trace = g.log.Conn(id.Lane.Tap, maxRetaining)
+	defer c.trace.Close()
 	defer c.close()
 	g.conns.Store(c, nil)
 	defer g.conns.Delete(c)

@@ -59,6 +59,7 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 	}
 	c.shedding.Store(msg.Refusing)
 	c.lag.note(msg)
+	c.trace.Arrived(batch.Start, msg.Times)
 	for _, x := range batch.Start {
 		if x.Number <= c.last {
 			return errors.New("the tap repeated an exchange number")

@@ -203,6 +203,7 @@ func (s *sender) addWord(m *linkpb.Message, f *pendingFrame) {
 	}
 	m.Behind = s.tooLate(f.due)
 	s.observeRetained(f.flushed)
+	s.trace.Retained(f.number)
 	if f.stored {
 		s.rounds.vaults.note(s.used.Sub(f.queued))
 	}

@@ -1,0 +1,172 @@
+package requestlog
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/tenant"
+)
+
+// A Stage is a part of a request's time.
+type Stage int
+
+// The stages are in the order in which a request meets them. Gateway, Vaults and Commit are met once for each frame of an
+// answer. They have the times of its slowest frame.
+const (
+	Tap        Stage = iota // from the end of the upload to the admission
+	Link                    // between the tap and the gateway, both ways, until the tap has hashed the last frame
+	Gateway                 // waiting for its turn at the engine, and for its frame to be flushed
+	Engine                  // until the first output
+	Generation              // until the last
+	Vaults                  // until they had the frame
+	Commit                  // until a majority of the replicas had its records
+	Release                 // until the tap had written the last byte; under a release schedule, that waits for its tick
+	Reader                  // for the client to make room for that byte
+	Stages
+)
+
+func (s Stage) String() string {
+	return [...]string{"tap", "link", "gateway", "engine", "generation", "vaults", "commit", "release", "reader"}[s]
+}
+
+// IsAudit reports whether a site with no audit would not have the stage.
+func (s Stage) IsAudit() bool { return s != Engine && s != Generation && s != Reader }
+
+// A Line is a line of the log, as it is read. [encoder.append] writes it, and docs/operate/requests.md explains it.
+type Line struct {
+	Time             time.Time          `json:"time"`
+	ID               string             `json:"id"`
+	Tap              string             `json:"tap"`
+	Gateway          string             `json:"gateway"`
+	Model            string             `json:"model"`
+	Profile          string             `json:"profile,omitempty"`
+	Server           string             `json:"server,omitempty"`
+	Tenant           string             `json:"tenant,omitempty"`
+	Outcome          string             `json:"outcome"`
+	PromptTokens     uint32             `json:"prompt_tokens"`
+	CompletionTokens uint32             `json:"completion_tokens"`
+	Moved            bool               `json:"moved,omitempty"`
+	LateVaults       []string           `json:"late_vaults,omitempty"`
+	LateReplicas     []string           `json:"late_replicas,omitempty"`
+	Ms               map[string]float64 `json:"ms"` // by stage, and "total"
+}
+
+// A request is what the log knows of one exchange. It has no text, and no value that a client chose.
+type request struct {
+	salt     wire.Salt
+	tenant   tenant.ID
+	streamed bool
+	route
+	usage  wire.Usage
+	finish wire.FinishReason
+	moved  bool
+
+	// These count from Log.began, and belong to the Conn.
+	arrived, started time.Duration
+	first, last      output
+
+	// These are known once it has ended.
+	began, total             time.Duration
+	stages                   [Stages]time.Duration
+	lateVaults, lateReplicas []string
+}
+
+// A route is where a request was served. Many requests share each.
+type route struct {
+	tap, model, server string
+	profile            wire.Hash
+}
+
+// An encoder writes lines. It belongs to the log's goroutine.
+type encoder struct {
+	gateway string
+	began   time.Time
+	key     [16]byte         // of tenants' hashes
+	routes  map[route][]byte // their members of a line
+}
+
+// tenantOf returns a hash that is the same at all the site's gateways, and with which no outsider can test a guess of a key.
+func (e *encoder) tenantOf(r *request) [8]byte {
+	var keyed [len(e.key) + len(r.tenant)]byte
+	copy(keyed[copy(keyed[:], e.key[:]):], r.tenant[:])
+	sum := sha256.Sum256(keyed[:])
+	return [8]byte(sum[:])
+}
+
+// append appends a [Line]. The library for JSON would take ten times as long.
+func (e *encoder) append(b []byte, r *request) []byte {
+	id := openai.IDOf(r.salt)
+	b = e.began.Add(r.began).Truncate(time.Millisecond).UTC().AppendFormat(append(b, `{"time":"`...), time.RFC3339Nano)
+	b = append(append(append(b, `","id":"req_`...), id[:]...), '"')
+	b = append(b, e.membersOf(r.route)...)
+	if r.tenant != (tenant.ID{}) {
+		hash := e.tenantOf(r)
+		b = append(hex.AppendEncode(append(b, `,"tenant":"`...), hash[:]), '"')
+	}
+	b = append(append(b, `,"outcome":"`...), r.finish.String()...)
+	b = strconv.AppendUint(append(b, `","prompt_tokens":`...), uint64(r.usage.Prompt), 10)
+	b = strconv.AppendUint(append(b, `,"completion_tokens":`...), uint64(r.usage.Completion), 10)
+	if r.moved {
+		b = append(b, `,"moved":true`...)
+	}
+	b = appendNames(appendNames(b, `,"late_vaults":[`, r.lateVaults), `,"late_replicas":[`, r.lateReplicas)
+	b = appendMs(append(b, `,"ms":{"total":`...), r.total)
+	for stage := range Stages {
+		b = appendMs(append(append(append(b, `,"`...), stage.String()...), `":`...), r.stages[stage])
+	}
+	return append(b, "}}\n"...)
+}
+
+func (e *encoder) membersOf(r route) (b []byte) {
+	const most = 4096 // Servers come and go.
+	b = e.routes[r]
+	if b != nil {
+		return b
+	} else if len(e.routes) >= most {
+		clear(e.routes)
+	}
+	for _, member := range [][2]string{{"tap", r.tap}, {"gateway", e.gateway}, {"model", r.model}, {"profile", r.profileName()}, {"server", r.server}} {
+		if member[1] != "" {
+			b, _ = jsontext.AppendQuote(append(b, `,"`+member[0]+`":`...), member[1]) // It replaces what is not UTF-8.
+		}
+	}
+	e.routes[r] = b
+	return b
+}
+
+// profileName returns the start of the profile's digest, or "" if the request had no output.
+func (r *route) profileName() string {
+	if r.profile == (wire.Hash{}) {
+		return ""
+	}
+	return hex.EncodeToString(r.profile[:6])
+}
+
+func appendNames(b []byte, start string, names []string) []byte {
+	if len(names) == 0 {
+		return b
+	}
+	b = append(b, start...)
+	for _, name := range names {
+		b, _ = jsontext.AppendQuote(b, name)
+		b = append(b, ',')
+	}
+	b[len(b)-1] = ']'
+	return b
+}
+
+func appendMs(b []byte, d time.Duration) []byte {
+	tenths := uint64(link.DelayOf(d))
+	b = strconv.AppendUint(b, tenths/10, 10)
+	if tenths%10 > 0 {
+		b = append(b, '.', '0'+byte(tenths%10))
+	}
+	return b
+}

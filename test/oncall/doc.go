@@ -1,0 +1,2 @@
+// Package oncall tests what the operator is told of its own requests and standing, inside its site.
+package oncall
