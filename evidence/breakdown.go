@@ -15,6 +15,8 @@ type Breakdown struct {
 	// These count all the other challenges, and are in the order of their names. The model "" has those for which no two
 	// checkers name one, such as idle work.
 	Links, Models []Part
+	// Profiles is like Models, and names each by its digest. It is empty under rules before [wire.Format6Rules].
+	Profiles []Part
 }
 
 // A Failure is a challenge that ended as anything but a match.
@@ -23,13 +25,14 @@ type Failure struct {
 	Reason     Reason
 	By         wire.Basis
 	Tap, Model string
+	Profile    string // its digest, as in Breakdown.Profiles
 
 	// InAnswer says that it is a violation, and fell in an answer. NewAnswer says that it was also drawn as a whole, and
 	// for the first time. Only the checkers learn in which answer a sampled byte lies.
 	InAnswer, NewAnswer bool
 }
 
-// A Part counts the challenges of one link or one model that have not failed.
+// A Part counts the challenges of one link, model or profile that have not failed.
 type Part struct {
 	Name           string
 	Requests       uint64 // known only for a link
@@ -37,7 +40,7 @@ type Part struct {
 	FollowUpMatch  uint32 // which Match leaves out
 }
 
-// Code encodes or decodes the breakdown.
+// Code encodes or decodes the breakdown, without its profiles.
 func (d *Breakdown) Code(c *canon.Coder) {
 	canon.List(c, &d.Failed, func(f *Failure, c *canon.Coder) {
 		c.U32(&f.Index)
@@ -48,15 +51,24 @@ func (d *Breakdown) Code(c *canon.Coder) {
 		c.Bool(&f.InAnswer)
 		c.Bool(&f.NewAnswer)
 	})
-	for _, parts := range []*[]Part{&d.Links, &d.Models} {
-		canon.List(c, parts, func(p *Part, c *canon.Coder) {
-			c.Name(&p.Name)
-			codeCount(c, &p.Requests)
-			c.U32(&p.Match)
-			c.U32(&p.Pending)
-			c.U32(&p.FollowUpMatch)
-		})
+	canon.List(c, &d.Links, (*Part).code)
+	canon.List(c, &d.Models, (*Part).code)
+}
+
+// CodeProfiles encodes or decodes what [Breakdown.Code] leaves out, and must come after that.
+func (d *Breakdown) CodeProfiles(c *canon.Coder) {
+	for i := range d.Failed {
+		c.Name(&d.Failed[i].Profile)
 	}
+	canon.List(c, &d.Profiles, (*Part).code)
+}
+
+func (p *Part) code(c *canon.Coder) {
+	c.Name(&p.Name)
+	codeCount(c, &p.Requests)
+	c.U32(&p.Match)
+	c.U32(&p.Pending)
+	c.U32(&p.FollowUpMatch)
 }
 
 // Cause returns that of the finding to which the failure belongs.
@@ -97,18 +109,24 @@ func (b *Bundle) breakdown(a *wire.Accord) (d Breakdown) {
 		lane  wire.LaneID
 		index uint64
 	}
-	seen := map[record]bool{}
+	seen, namesProfiles := map[record]bool{}, b.Published.Seal.Rules.Since(wire.Format6Rules)
 	samples, _ := b.Draw.Samples(a, &b.Published.Seal) // Verifying the bundle has shown that this succeeds.
 	for i, sample := range samples {
 		ch := &b.Challenges[i]
 		sample.By = DrawnBy(sample)
-		verdict, model := ch.Verdict(), ch.Model(a)
+		verdict, model, profile := ch.Verdict(), ch.Model(a), ""
+		if digest := ch.Profile(a); namesProfiles && digest != (wire.Hash{}) {
+			profile = digest.String()
+		}
 		if verdict == Undecided || verdict.Outcome() == Match {
 			partNamed(&d.Links, sample.Lane.Tap).count(verdict, sample.By)
 			partNamed(&d.Models, model).count(verdict, sample.By)
+			if namesProfiles {
+				partNamed(&d.Profiles, profile).count(verdict, sample.By)
+			}
 			continue
 		}
-		f := Failure{Index: uint32(i), Reason: verdict, By: sample.By, Tap: sample.Lane.Tap, Model: model}
+		f := Failure{Index: uint32(i), Reason: verdict, By: sample.By, Tap: sample.Lane.Tap, Model: model, Profile: profile}
 		f.InAnswer = verdict != NotReplayable && !ch.Idle() && ch.Proof.Record.Size > 0
 		whole := sample.By != wire.ByByte && sample.By != wire.ByFollowUp // Another epoch may have that answer.
 		if r := (record{sample.Lane, ch.Proof.Index}); f.InAnswer && whole && !seen[r] {

@@ -83,7 +83,7 @@ type Vote struct {
 	Index  uint32
 	Blob   wire.Hash // the same as the reveal's, to show which opening was judged
 	Reason Reason
-	Model  uint16 // which model the exchange asked for, as [ModelNumber] gives it, or 0; it never affects a verdict
+	Model  uint16 // which model and profile answered, as [ModelNumber] gives it, or 0; it never affects a verdict
 	Tags   Tags   // show that the checker really replayed; see [LazyVoters]
 
 	// Provisional says that the vote makes a verdict only with a certificate of [Endings]. Checkers have set it since
@@ -131,26 +131,35 @@ const (
 	provisional = 0x40
 )
 
-// ModelNumber returns the first position of the named model among the [numberedModels] of these terms, from 1, or 0 if
-// it has none. A vote has this number and not the name, so that it cannot repeat anything that a client wrote.
-func ModelNumber(a *wire.Accord, name string) uint16 {
-	for number, declared := range numberedModels(a) {
-		if declared == name {
+// ModelNumber returns the first position, from 1, among the [numberedModels] of these terms that has a name and a profile. If
+// the profile is not declared, that is the first with the name, or else 0. A vote has this number and not the name, so
+// that it cannot repeat anything that a client wrote.
+func ModelNumber(a *wire.Accord, name string, profile wire.Hash) (first uint16) {
+	for number, m := range numberedModels(a) {
+		if m.name == name && m.profile == profile {
 			return number
+		} else if m.name == name {
+			first = cmp.Or(first, number)
 		}
 	}
-	return 0
+	return first
 }
 
-// numberedModels yields the names of the models in some terms, and then in each of the earlier terms, newest first. A
+// A numberedModel is one name with one of its profiles.
+type numberedModel struct {
+	name    string
+	profile wire.Hash
+}
+
+// numberedModels yields the models in some terms, and then in each of the earlier terms, newest first. A
 // follow-up may be of a model that has since been withdrawn.
-func numberedModels(a *wire.Accord) iter.Seq2[uint16, string] {
-	return func(yield func(uint16, string) bool) {
+func numberedModels(a *wire.Accord) iter.Seq2[uint16, numberedModel] {
+	return func(yield func(uint16, numberedModel) bool) {
 		number := uint16(0)
 		for terms := a; ; terms = terms.Previous() {
-			for _, m := range terms.Latest().Models {
+			for profile, m := range terms.Models() {
 				number++
-				if !yield(number, m.Name) || number == math.MaxUint16 {
+				if !yield(number, numberedModel{m.Name, profile}) || number == math.MaxUint16 {
 					return
 				}
 			}
@@ -218,18 +227,43 @@ func (ch *Challenge) Verdict() Reason {
 // Model returns the name of the declared model that the sampled exchange asked for, if two checkers agree on one, and
 // otherwise "". The challenge must have been verified.
 func (ch *Challenge) Model(a *wire.Accord) string {
-	for i, v := range ch.Votes {
-		seconded := slices.ContainsFunc(ch.Votes[:i], func(w Vote) bool { return w.Model == v.Model })
-		if !seconded || v.Model == 0 {
-			continue
+	return seconded(ch.Votes, func(v *Vote) string { return v.named(a).name })
+}
+
+// Profile is like [Challenge.Model], for the digest of the declared profile that answered. The challenge must be under
+// [wire.Format6Rules], since earlier votes name a model's first profile whichever answered.
+func (ch *Challenge) Profile(a *wire.Accord) wire.Hash {
+	return seconded(ch.Votes, func(v *Vote) (profile wire.Hash) {
+		if v.Reason == UndeclaredModel {
+			return profile
 		}
-		for number, name := range numberedModels(a.At(v.Epoch)) {
-			if number == v.Model {
-				return name
-			}
+		return v.named(a).profile
+	})
+}
+
+// named returns the model that has the vote's number, or the zero value.
+func (v *Vote) named(a *wire.Accord) (none numberedModel) {
+	for number, m := range numberedModels(a.At(v.Epoch)) {
+		if number == v.Model {
+			return m
+		} else if number > v.Model {
+			break
 		}
 	}
-	return ""
+	return none
+}
+
+// seconded returns what two of the votes say, other than the zero value, or else that.
+func seconded[T comparable](votes []Vote, says func(*Vote) T) (none T) {
+	var said []T
+	for i := range votes {
+		one := says(&votes[i])
+		if one != none && slices.Contains(said, one) {
+			return one
+		}
+		said = append(said, one)
+	}
+	return none
 }
 
 // Idle reports whether the sample fell in idle work, and not in an answer.

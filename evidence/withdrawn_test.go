@@ -23,12 +23,12 @@ func TestAFollowUpsVotesNameAModelThatHasSinceBeenWithdrawn(t *testing.T) {
 		t.Fatal(err)
 	}
 	for asked, want := range map[string]string{withdrawn: withdrawn, "next": "next", "never declared": ""} {
-		vote := evidence.Vote{Epoch: 6, Model: evidence.ModelNumber(a.At(6), asked)}
+		vote := evidence.Vote{Epoch: 6, Model: evidence.ModelNumber(a.At(6), asked, wire.Hash{})}
 		if got := (&evidence.Challenge{Votes: []evidence.Vote{vote, vote}}).Model(a); got != want {
 			t.Errorf("%q is named %q", asked, got)
 		}
 	}
-	if n := evidence.ModelNumber(a.At(6), "next"); n != 1 {
+	if n := evidence.ModelNumber(a.At(6), "next", wire.Hash{}); n != 1 {
 		t.Errorf("a declared model has the number %d, and stored votes have 1", n)
 	}
 }

@@ -116,6 +116,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others, or copy a barrier that a running majority commits; etcd's Raft, not its server. **Its store was replaced by [certificates](certificates.md)** |
 | [reminders](reminders.md) | Whose word shows that the replicas' disks are old copies? | Only a majority's signed milestones, which every role keeps in one way |
 | [recovery-rules](recovery-rules.md) | Where is it decided whom a replica waits for? | In one table with no I/O, which is checked in every state |
+| [failures-by-profile](failures-by-profile.md) | How does a vote say which profile answered? | By the number that it has already |
 | [dated-lanes](dated-lanes.md) | Where do three replicas put records, if the fourth may know of more lanes? | In a new lane, whose number comes from the clock |
 | [bookmarks](bookmarks.md) | How does a replica tell a restore from a power cut? | Other nodes keep its own signed count, and the sizes of its lanes |
 | [failing-disk](failing-disk.md) | Must answers wait for a tap's failing disk? | No. The tap says that it has stopped, and a restore then gives a finding |

@@ -5,32 +5,46 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// This file says where the failures are: on which links, in which models, and when.
+// This file says where the failures are: on which links, in which models and profiles, and when.
 
 // A Dimension is what a breakdown divides the samples by.
 type Dimension string
 
 const (
-	ByLink  Dimension = "link"
-	ByModel Dimension = "model"
+	ByLink    Dimension = "link"
+	ByModel   Dimension = "model"
+	ByProfile Dimension = "profile"
 )
 
 func (d Dimension) parts(e *evidence.Summary) []evidence.Part {
-	if d == ByModel {
+	switch {
+	case d == ByLink:
+		return e.Where.Links
+	case d == ByModel:
 		return e.Where.Models
+	case len(e.Where.Profiles) > 0:
+		return e.Where.Profiles
 	}
-	return e.Where.Links
+	unnamed := slices.Clone(e.Where.Models) // An old epoch's votes name no profile.
+	for i := range unnamed {
+		unnamed[i].Name = ""
+	}
+	return unnamed
 }
 
 func (d Dimension) of(f evidence.Failure) string {
-	if d == ByModel {
+	switch d {
+	case ByModel:
 		return f.Model
+	case ByProfile:
+		return f.Profile
 	}
 	return f.Tap
 }
@@ -47,9 +61,9 @@ func (r *Rate) add(checked, failed uint32) {
 	r.Rate = float64(r.Failed) / float64(max(r.Checked, 1))
 }
 
-// A Tally counts the samples of one link or one model. Follow-ups are apart, since the office chose where they fell.
+// A Tally counts the samples of one place. Follow-ups are apart, since the office chose where they fell.
 type Tally struct {
-	Requests   uint64 `json:"requests"` // 0 for a model, since only a sample shows which one a request was for
+	Requests   uint64 `json:"requests"` // 0 but for a link, since only a sample shows what answered
 	Routine    Rate   `json:"routine"`
 	FollowUp   Rate   `json:"follow_up"`
 	Unreplayed uint64 `json:"not_replayable"`
@@ -84,9 +98,10 @@ type Step struct {
 	Tally
 }
 
-// A Place is one link or one model, over a whole period.
+// A Place is one link, model or profile, over a whole period.
 type Place struct {
-	Name string `json:"name"`
+	Name  string `json:"name"`
+	Label string `json:"label,omitempty"` // see [LabelProfiles]
 	Step
 
 	// These are how many of its requests would fail, from the routine samples by request, as in an [Estimate]. The bound
@@ -139,6 +154,17 @@ func Breakdown(epochs []*evidence.Summary, by Dimension, steps int) []*Place {
 		return cmp.Or(cmp.Compare(y.Failed(), x.Failed()), len(x.Name)-len(y.Name), cmp.Compare(x.Name, y.Name))
 	})
 	return sorted
+}
+
+// LabelProfiles gives the places that are profiles a short form of their digests, with what a person knows each by.
+func LabelProfiles(a *wire.Accord, places []*Place) []*Place {
+	for digest, m := range a.Profiles() {
+		if i := slices.IndexFunc(places, func(p *Place) bool { return p.Name == digest.String() }); i >= 0 {
+			about := slices.DeleteFunc([]string{m.Name, m.Engine, m.Hardware}, func(s string) bool { return s == "" })
+			places[i].Label = places[i].Name[:12] + " (" + strings.Join(about, ", ") + ")"
+		}
+	}
+	return places
 }
 
 // estimatePlaces is [EstimateIn] for each place. A bad request is as likely to be drawn wherever it is, so the epochs'

@@ -114,7 +114,8 @@ func judge(a *wire.Accord, secret wire.Key, drawn *quorum.Challenges, blob []byt
 		}
 	}
 	var rs rulings
-	model, trace := evidence.ModelNumber(a.At(epoch), opening.Exchange.Model), agreedTrace(a, opening, claimed, replayed)
+	model := evidence.ModelNumber(a.At(epoch), opening.Exchange.Model, opening.Answer.Profile)
+	trace := agreedTrace(a, opening, claimed, replayed)
 	for i, p := range opening.Prefixes {
 		reason := evidence.Replayed
 		switch {

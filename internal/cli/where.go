@@ -10,10 +10,10 @@ import (
 	"github.com/tapseal/tapseal/standing"
 )
 
-// whereCmd prints a period's samples and failures, by link or by model.
+// whereCmd prints a period's samples and failures, by link, model or profile.
 type whereCmd struct {
 	periodFlags
-	By    standing.Dimension `default:"link" enum:"link,model" help:"Count by link or by model."`
+	By    standing.Dimension `default:"link" enum:"link,model,profile" help:"Count by link, by model, or by the profile that answered."`
 	Steps int                `placeholder:"N" help:"Show the trend, in at most so many steps, in place of the totals."`
 	sheetFlags
 }
@@ -35,7 +35,11 @@ func (c whereCmd) Run(ctx context.Context) error {
 	if j.standing.Claims.Answers.Unsure && !c.JSON {
 		fmt.Fprintln(os.Stderr, standing.NoSureBound)
 	}
-	err = c.print(standing.Breakdown(j.standing.Range.Of(j.reading.Epochs), c.By, max(c.Steps, 1)))
+	places := standing.Breakdown(j.standing.Range.Of(j.reading.Epochs), c.By, max(c.Steps, 1))
+	if c.By == standing.ByProfile {
+		places = standing.LabelProfiles(j.accord, places)
+	}
+	err = c.print(places)
 	if err == nil && j.reading.Lacks() != nil {
 		return fmt.Errorf("these figures may be incomplete: %w", j.reading.Lacks())
 	}
@@ -51,7 +55,7 @@ func (c whereCmd) print(places []*standing.Place) error {
 		var steps []*standing.Place
 		for _, p := range places {
 			for _, step := range p.Trend {
-				steps = append(steps, &standing.Place{Name: p.Name, Step: step})
+				steps = append(steps, &standing.Place{Name: p.Name, Label: p.Label, Step: step})
 			}
 		}
 		places = steps
@@ -68,7 +72,7 @@ func (c whereCmd) print(places []*standing.Place) error {
 		if p.About > 0 {
 			bad = fmt.Sprintf("about %d, at least %d", p.About, p.AtLeast)
 		}
-		return fmt.Sprintf("%s\t%d to %d\t%s\t%s\t%s\t%s", cmp.Or(p.Name, "(none named)"), p.First, p.Last, requests,
+		return fmt.Sprintf("%s\t%d to %d\t%s\t%s\t%s\t%s", cmp.Or(p.Label, p.Name, "(none named)"), p.First, p.Last, requests,
 			console.FormatRate(p.Routine), console.FormatRate(p.FollowUp), bad)
 	})
 }

@@ -16,11 +16,12 @@ import (
 // These are how many steps a trend has, unless the query says otherwise, and the most that it may ask for.
 const trendSteps, MostSteps = 24, 1000
 
-// Where is a period's samples, by link and by model.
+// Where is a period's samples, by link, model and profile.
 type Where struct {
-	Links  []*standing.Place `json:"links"`
-	Models []*standing.Place `json:"models"`
-	Period Period            `json:"-"`
+	Links    []*standing.Place `json:"links"`
+	Models   []*standing.Place `json:"models"`
+	Profiles []*standing.Place `json:"profiles,omitzero"` // nil in the report and the overview
+	Period   Period            `json:"-"`
 	standing.Sureness
 }
 
@@ -55,6 +56,7 @@ func (q *query) newWhere() (Where, error) {
 		return Where{}, errUnread
 	}
 	w := q.snapshot.where(judged.Range, int(steps))
+	w.Profiles = standing.LabelProfiles(q.accord, standing.Breakdown(judged.Range.Of(q.snapshot.Epochs), standing.ByProfile, int(steps)))
 	w.Sureness = judged.Claims.Answers.Sureness
 	w.Period = Period{From: cmp.Or(judged.Claims.Coverage.From, q.now), To: to}
 	if q.FormValue("from") == "" && to.IsZero() {
@@ -69,8 +71,8 @@ func (q *query) whereSheet() (any, error) {
 	w, err := q.newWhere()
 	by, trend := standing.Dimension(cmp.Or(q.FormValue("by"), "link")), q.FormValue("steps") != ""
 	places, ok := w.Dimensions()[by]
-	if !ok {
-		return nil, badRequest("by must be link or model.")
+	if !ok && by != standing.ByProfile { // With an error, w has no profiles.
+		return nil, badRequest("by must be link, model or profile.")
 	}
 	return sheetFile(string(by)+choose(trend, "-trends.csv", "-totals.csv"), PlacesSheet(by, places, trend)), err
 }
@@ -190,7 +192,11 @@ func (t placeTable) Worst() placeTable {
 	return t
 }
 
-// Dimensions returns both lists, by what divides them.
+// Dimensions returns the lists, by what divides them.
 func (w Where) Dimensions() map[standing.Dimension][]*standing.Place {
-	return map[standing.Dimension][]*standing.Place{standing.ByLink: w.Links, standing.ByModel: w.Models}
+	lists := map[standing.Dimension][]*standing.Place{standing.ByLink: w.Links, standing.ByModel: w.Models}
+	if w.Profiles != nil {
+		lists[standing.ByProfile] = w.Profiles
+	}
+	return lists
 }

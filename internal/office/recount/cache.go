@@ -77,14 +77,21 @@ func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 		}
 		s.Where.Code(c)
 		s.Interruptions.Code(c)
-		if s.Rules == wire.Format3Rules || c.More() {
-			const format3 = 2
-			mark := uint8(format3)
+		const format3, withProfiles = 2, 3 // The other rules' records end here.
+		var mark uint8
+		if s.Rules == wire.Format3Rules {
+			mark = format3
+		} else if !c.Reading() && s.Rules.Since(wire.Format6Rules) {
+			mark = withProfiles
+		}
+		if mark > 0 || c.More() {
 			c.U8(&mark)
-			c.Require(mark == format3, "an epoch's rules are unknown")
-			if c.Reading() {
-				s.Rules = wire.Format3Rules
-			}
+			c.Require(mark == format3 || mark == withProfiles, "an epoch's rules are unknown")
+		}
+		if mark == withProfiles {
+			s.Where.CodeProfiles(c)
+		} else if mark == format3 && c.Reading() {
+			s.Rules = wire.Format3Rules
 		}
 	}
 }
