@@ -107,7 +107,8 @@ func (c *Config) Threads() int {
 	if c.EveryRelease || c.History != nil || c.Long > 0 || c.Features > 0 {
 		cost *= 2
 	}
-	return 4 + int(newSchedule(c).rate*cost.Seconds())
+	// Each link has its own frames, whose signatures are checked, and its own servers, with which the generator competes for cores.
+	return 4 + int(newSchedule(c).rate*cost.Seconds()) + len(c.Links)/8
 }
 
 // A generator is the state of one run.
