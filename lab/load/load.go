@@ -31,9 +31,10 @@ import (
 )
 
 // A run opens connections in advance, on the assumption that each request lasts for overlap. For example, a link
-// that gets 1,000 requests a second starts with 40 connections. No link starts with more than maxOpened.
+// that gets 1,000 requests a second starts with 100 connections. No link starts with more than maxOpened. With too few,
+// every burst waits for handshakes, and the generator then measures its own queue: see journal/many-links.md.
 const (
-	overlap   = 40 * time.Millisecond
+	overlap   = 100 * time.Millisecond
 	maxOpened = 2000
 )
 
