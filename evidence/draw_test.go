@@ -95,3 +95,26 @@ func TestOnlyTheAccordsKeysDraw(t *testing.T) {
 		t.Error("an amendment replaced the opening key, and kept the draw key that its old secret gives")
 	}
 }
+
+func TestARememberedProofProvesNothingElse(t *testing.T) {
+	p := evidencetest.New(t)
+	seal := p.Publish().Seal
+	draw := must(evidence.NewDraw(p.Accord, &seal, p.Secrets["office-0"].Draw, accord.CheckersDrawKey(p.Secrets["checker-0"])))
+	first := must(draw.Seed(p.Accord))
+	want := slices.Clone(first)
+	clear(first)
+	if again := must(draw.Seed(p.Accord)); !bytes.Equal(again, want) {
+		t.Error("the second check gave another seed")
+	}
+	for name, change := range map[string]func(*wire.Draw){
+		"epoch": func(d *wire.Draw) { d.Epoch++ },
+		"proof": func(d *wire.Draw) { d.Checkers[40] ^= 1 },
+		"key":   func(d *wire.Draw) { d.Office, d.Checkers = d.Checkers, d.Office },
+	} {
+		changed := *draw
+		change(&changed)
+		if _, err := changed.Seed(p.Accord); err == nil {
+			t.Errorf("it was accepted with another %s", name)
+		}
+	}
+}

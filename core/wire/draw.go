@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
@@ -54,14 +55,29 @@ func (d *Draw) Body(c *canon.Coder) {
 	CodeDuration(c, &d.Due)
 }
 
+// validProofs is like validSignatures, for the VRF. A draw is checked again with each page of its challenges, and its bundle.
+var validProofs [64]atomic.Pointer[validProof]
+
+type validProof struct {
+	of     Hash // of the key, the proof and the input
+	output string
+}
+
 // output checks one party's proof under its public key, and returns the VRF's output.
 func (d *Draw) output(a *Accord, party string, public Key, proof VRFProof) ([]byte, error) {
+	input := canon.Append(a.Domain("vrf"), d.CodeInput)
+	of := Hash(sha256.Sum256(slices.Concat(public[:], proof[:], input)))
+	slot := &validProofs[int(of[0])%len(validProofs)]
+	if known := slot.Load(); known != nil && known.of == of {
+		return []byte(known.output), nil
+	}
 	key, err := vrf.NewPublicKey(public[:])
 	if err != nil {
 		return nil, fmt.Errorf("the accord's draw key for %s: %w", party, err)
 	}
 	if proof, err := vrf.NewProof(proof[:]); err == nil {
-		if output, err := key.Verify(proof, canon.Append(a.Domain("vrf"), d.CodeInput)); err == nil {
+		if output, err := key.Verify(proof, input); err == nil {
+			slot.Store(&validProof{of, string(output)})
 			return output, nil
 		}
 	}
