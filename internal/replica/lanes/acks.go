@@ -14,6 +14,9 @@ const (
 	// slowSpell is how long the disk then counts as slow. A quick call proves nothing, since it may have had nothing to sync.
 	slowSpell = 5 * time.Second
 
+	// busyPass is how many batches take about as long to read and answer as a quick sync does.
+	busyPass = 8
+
 	// No more batches are read while so many acknowledgements, or those of so many bytes, wait for their turn.
 	maxQueuedAcks  = 4096
 	maxQueuedBytes = 4 * intake.Share
@@ -24,6 +27,9 @@ const (
 // While syncs are quick, the goroutine that reads the batches does. But a batch that lies unread meanwhile misses any sync
 // that another caller begins, and so can wait for four in all. Once a sync has been slow, the reader therefore leaves the
 // waiting to another goroutine. Each batch is then in the first sync that begins after it has come.
+//
+// It does the same after a busy pass, and for as long as that goroutine finds more to do. With dozens of busy links, reading
+// and answering would fill one thread, and each pass would grow until it took several syncs' time. See journal/many-links.md.
 type acker struct {
 	acknowledge func([]queuedAck) // syncs, and sends
 
@@ -39,7 +45,7 @@ type acker struct {
 func (a *acker) commit(acks []queuedAck) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.oldest.IsZero() && time.Since(a.slowAt) > slowSpell {
+	if a.oldest.IsZero() && time.Since(a.slowAt) > slowSpell && len(acks) < busyPass {
 		a.send(acks)
 		return
 	}

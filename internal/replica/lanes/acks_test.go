@@ -1,7 +1,9 @@
 package lanes
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
@@ -53,6 +55,36 @@ func TestNoTapIsSilentWhileASlowDiskHangs(t *testing.T) {
 		machine.SetHung(false)
 		if ack := <-acks; ack.Status != pb.Ack_HELD {
 			t.Errorf("the batch got %v", ack)
+		}
+	})
+}
+
+func TestTheReaderGoesOnDuringABusyPassesSyncAndAcknowledgementsKeepTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = time.Millisecond
+		var sent []uint64
+		a := acker{acknowledge: func(acks []queuedAck) {
+			time.Sleep(each)
+			for _, ack := range acks {
+				sent = append(sent, ack.change)
+			}
+		}}
+		var next uint64
+		pass := func(batches int) (waited time.Duration) {
+			began, acks := time.Now(), make([]queuedAck, batches)
+			for i := range acks {
+				next++
+				acks[i] = queuedAck{since: began, change: next}
+			}
+			a.commit(acks)
+			return time.Since(began)
+		}
+		if light, busy, during := pass(busyPass-1), pass(busyPass), pass(1); light != each || busy+during != 0 {
+			t.Errorf("the reader waited %v after a light pass, %v after a busy one, and then %v", light, busy, during)
+		}
+		time.Sleep(3 * each)
+		if waited := pass(1); waited != each || len(sent) != int(next) || !slices.IsSorted(sent) {
+			t.Errorf("afterwards it waited %v, and these were sent: %v", waited, sent)
 		}
 	})
 }

@@ -16,7 +16,7 @@ import (
 
 // This file is a replica's part of a request's path. One goroutine (see package intake) checks every batch that has
 // arrived and applies it in memory, syncs once, and sends the acknowledgements. So every batch that arrives during
-// one sync is in the next. On a slow disk another goroutine waits for the syncs: see acks.go.
+// one sync is in the next. On a slow disk, or with many busy links, another goroutine waits for the syncs: see acks.go.
 
 // batchOverhead is what a batch weighs besides its records. One that is out of order can cost a signature's check and
 // a tile's read, so a tap gets no more of those in a turn than an honest one has in flight.
