@@ -75,3 +75,8 @@ The commit gives way first, and the floor with it, so it is the replicas' hosts 
 Refusals come late: links on starved hosts answered in 2 to 5 s at p99 while they refused.
 
 A site of agents, with 12,500 requests a second on 32 links, added 20 ms at the median to its chats, and took 56 cores. Its first two seconds had a p99 near 450, and the rest 72 to 115.
+
+## 3. Power loss: nothing lost
+
+At `dd5e2247`, four machines of 4 cores lost their unsynced writes and their processes at once, six times in 170 s. Links were cleartext, and epochs took 5 s. A fifth machine sent 100 paced requests a second, 3% of them agents', with a receipt for every release.
+All 14,590 saved receipts were sealed, those of cut streams included. All 38,439 samples matched, which is over two for each exchange. The only findings were 12 outages.
