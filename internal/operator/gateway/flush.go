@@ -36,7 +36,9 @@ const (
 
 	// A flush of more than largeFlush bytes takes several times as long as waking a thread. It gets a goroutine of its own, so
 	// that other links do not wait for it. A piece is about as much work as pieceWeight bytes.
+	// One that is alone in its round needs none, unless it has more than loneFlush, and might last into the next.
 	largeFlush  = 8 << 10
+	loneFlush   = 512 << 10
 	pieceWeight = 128
 
 	// renewalRetry is the time between the steps of a renewal (see [retention.Writer.Renew]).
@@ -145,8 +147,12 @@ func (g *gateway) flush(due []*conn, r round) {
 		return
 	}
 	sendShards, light := g.retention.Gather(), due[:0]
+	heaviest := largeFlush
+	if len(due) == 1 {
+		heaviest = loneFlush
+	}
 	for _, c := range due {
-		if renews := c.renewalDue(r.start); renews || c.weight() > largeFlush {
+		if renews := c.renewalDue(r.start); renews || c.weight() > heaviest {
 			c.flusher.aside.Store(true)
 			go c.flushAside(r, renews, g.retention.Gather())
 		} else {

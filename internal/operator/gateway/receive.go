@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -18,12 +19,23 @@ import (
 
 // receive handles the tap's messages until the connection breaks.
 func (c *conn) receive(ctx context.Context) error {
+	var rested time.Time   // when it last finished with a message
+	var took time.Duration // for that one
 	handle := rpc.Borrower(func(encoded []byte) error {
+		began := time.Now()
 		msg, err := borrowMessage(encoded)
-		if err != nil {
-			return err
+		if err == nil {
+			err = c.handle(ctx, msg)
 		}
-		return c.handle(ctx, msg)
+		// On a link that keeps it busy for over half the time, prompts are compressed aside. Otherwise a wake-up would cost more.
+		if due := c.writer.RequestsDue(); due && began.Sub(rested) < took {
+			go c.writer.CompressRequests()
+		} else if due {
+			c.writer.CompressRequests()
+		}
+		rested = time.Now()
+		took = rested.Sub(began)
+		return err
 	})
 	for {
 		if err := c.stream.RecvMsg(handle); err != nil {
@@ -90,7 +102,6 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 	if c.owesBegun() {
 		sleep.Wake(c.outbox.changed)
 	}
-	c.writer.CompressRequests()
 	return nil
 }
 

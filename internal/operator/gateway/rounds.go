@@ -34,8 +34,6 @@ const (
 	fewLinks = 2
 	// heavyRate is the bytes of text a second from which a long round's frames take milliseconds at every stage.
 	heavyRate = 32 << 20
-	// From fastRate, thorough compression takes a tenth of a core. Long rounds have blocks large enough to do without.
-	fastRate = 1 << 20
 	// settling is how long a round keeps its length after it was last needed, and how long a tap's report counts.
 	settling = sleep.AfterFailure
 )
@@ -73,9 +71,6 @@ func (g *gateway) awaitRound(atNextStart bool) round {
 		rs.textRate, rs.text, rs.counted = float64(text-rs.text)/span.Seconds(), text, now
 	}
 	r := rs.choose(now)
-	if r.length > shortRound && rs.textRate > fastRate {
-		g.retention.CompressFast()
-	}
 	g.retention.SetShortRounds(r.length == shortRound)
 	r.least = shortRound * time.Duration(link.FrameWeight(a.Limits().Schedule))
 	step := r.length

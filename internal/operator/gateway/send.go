@@ -209,7 +209,6 @@ func (s *sender) addWord(m *linkpb.Message, f *pendingFrame) {
 	}
 	if f.gather > 0 {
 		s.gather, s.gatherUntil = f.gather, s.used.Add(settling)
-		s.retention.CompressFast()
 	}
 }
 

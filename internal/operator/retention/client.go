@@ -49,6 +49,9 @@ var (
 // could send so much that every write outlasted failTicks.
 const maxUnconfirmed = 96 << 20
 
+// swampedRate is the bytes of text a second from which a gateway's threads may all be taken.
+const swampedRate = 16 << 20
+
 // Client is a gateway's connection to all vaults. It is safe for concurrent use.
 type Client struct {
 	ctx      context.Context
@@ -71,7 +74,7 @@ type Client struct {
 	memory   []shard.Extent // the latest of each stream, even of a connection that has ended; least recently changed first
 
 	flushing
-	busy atomic.Bool // during the last tick, text arrived faster than quietRate
+	busy, swamped atomic.Bool // during the last tick, text arrived faster than quietRate, or swampedRate
 
 	fastUntil atomic.Int64 // the last tick for which CompressFast has made it busy too
 
@@ -109,9 +112,9 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, key: shard.Fingerprint(self.Secrets.Retention[:])}
 	c.index = chunk.NewIndex(maxChunks)
 	c.acks = intake.New(func([]struct{}) {
-		// Whoever waited for a write runs next, and need not wait for another thread to wake. But a busy gateway may
+		// Whoever waited for a write runs next, and need not wait for another thread to wake. But a swamped gateway may
 		// then have no thread free for the next Acks.
-		if c.resolved.Swap(false) && !c.busy.Load() {
+		if c.resolved.Swap(false) && !c.swamped.Load() {
 			runtime.Gosched()
 		}
 	})
@@ -168,6 +171,7 @@ func (c *Client) run() {
 		now, before := c.now.Add(1), text
 		text = c.textBytes.Load()
 		c.busy.Store(float64(text-before) > quietRate*sleep.Tick.Seconds() || now <= c.fastUntil.Load())
+		c.swamped.Store(float64(text-before) > swampedRate*sleep.Tick.Seconds())
 		for _, v := range c.ring.Load().vaults {
 			v.expire(now)
 			v.queueFor(true).expire(now)

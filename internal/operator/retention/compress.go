@@ -16,8 +16,9 @@ import (
 // third on code, but takes four times as long, so a busy gateway does without it where it can. Segments of data format 5 and
 // earlier may be in DEFLATE too. See journal/compression.md.
 
-// quietRate is the bytes of text a second below which a gateway is quiet: about 1,100 requests a second.
-const quietRate = 6 << 20
+// quietRate is the bytes of text a second below which a gateway is quiet: about 200 requests a second. From there on, zstd would
+// take a fortieth of a core or more, and hold up frames.
+const quietRate = 1 << 20
 
 // encodersFor returns the pool of a new segment's encoder.
 func (c *Client) encodersFor(kind shard.Kind) *sync.Pool {

@@ -82,7 +82,7 @@ func sharer(x *link.Exchange) tenant.ID {
 	return tenant.Of(&x.Headers)
 }
 
-// retainLarge retains an exchange on its own, in the background. The caller holds requestsMu.
+// retainLarge retains an exchange on its own, in the background. The caller holds arrivalsMu.
 func (w *Writer) retainLarge(x *exchange) *Confirmation {
 	size, retained := int64(x.size()), new(sequence).add()
 	l := &largeWrite{Writer: w, exchange: x, answer: x.answer, first: w.bulkBlock, limit: w.bound.Load(), renewal: x.renewedAs > 0}

@@ -31,9 +31,9 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 		return nil, nil
 	}
 	// A prompt may still be arriving in slices. It needs no renewal if it gets this bound, and is in w.open if not.
-	w.requestsMu.Lock()
+	w.arrivalsMu.Lock()
 	w.bound.Store(max(w.bound.Load(), below+1))
-	w.requestsMu.Unlock()
+	w.arrivalsMu.Unlock()
 	w.admitArrived()
 	w.tails.removeAll(w.client.self.Accord())
 	var due []*exchange
@@ -56,6 +56,8 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 	if len(due) > 0 && w.requests != nil { // Until it ends, it has a generous limit.
 		w.endRequests()
 	}
+	w.arrivalsMu.Lock()
+	defer w.arrivalsMu.Unlock()
 	w.framed, w.copyLimit = max(w.framed, below+1), max(w.copyLimit, below+1)
 	begun = map[uint64]*Confirmation{}
 	for _, x := range due {

@@ -60,17 +60,21 @@ type Writer struct {
 	lastFrame atomic.Pointer[Confirmation] // of the latest frame that was stored
 	streaming atomic.Bool                  // that frame left exchanges open, and some still are
 
-	// requestsMu guards the fields of this group. It may be taken while framesMu is held, but not the other way
-	// round.
+	// Locks are taken in the order framesMu, requestsMu, arrivalsMu. Each guards the fields of its group.
+	arrivalsMu   sync.Mutex  // never held for long
+	arrived      []*exchange // exchanges that have begun since the last frame, which will move them to open
+	gathered     []*exchange // ordinary requests that are in no segment yet
+	gatheredSize int
+	bulkBlock    uint64 // the first block of the next large request
+
 	requestsMu    sync.Mutex
 	requests      *requestSegment // nil between segments
 	requestLimits limitChooser
 	requestBlock  uint64      // the number of the block of requests that is being filled
 	requested     uint64      // above the number of every ordinary request so far
-	bulkBlock     uint64      // the first block of the next large request
-	arrived       []*exchange // exchanges that have begun since the last frame, which will move them to open
+	adding        []*exchange // scratch space, which takes turns with gathered
 
-	// framesMu guards the fields of this group, and the exchanges in open.
+	// framesMu also guards the exchanges in open.
 	framesMu    sync.Mutex
 	frames      *segment // nil between segments
 	frameLimits limitChooser
@@ -184,21 +188,13 @@ func (c *Client) Writer(conn link.ConnID) *Writer {
 // behind. The gateway should then keep the answer out of frames until it has the result, and must refuse the request if
 // that fails. A frame that came sooner would wait for the whole prompt to be stored, and so would every later one.
 func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
-	w.requestsMu.Lock()
-	defer w.requestsMu.Unlock()
+	w.arrivalsMu.Lock()
+	defer w.arrivalsMu.Unlock()
 	if w.isClosed() {
 		return nil
 	}
 	if now := w.client.now.Load(); now-w.used.Swap(now) > idleTicks { // Both segments have ended.
 		w.first.Store(w.client.position())
-	}
-	first := w.first.Load()
-	if s := w.requests; s != nil {
-		beyondLimit, betweenBlocks := request.Number >= s.limit, !s.pending
-		// Requests follow the frames, or each frame would need a quorum of two sets of vaults.
-		if beyondLimit || betweenBlocks && (s.first != first || s.shouldEnd(w.client, 0)) {
-			w.endRequests()
-		}
 	}
 	x, large, err := w.arrive(request, true)
 	if err != nil {
@@ -208,21 +204,7 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	if large {
 		return w.retainLarge(x)
 	}
-
-	if w.requests == nil {
-		name, limit := w.segmentName(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())
-		w.requests = &requestSegment{segment: w.client.beginSegmentAt(w.client.placeFrom(int(first)), name, limit), first: first}
-	}
-	x.at, x.requestSegment = origin{Kind: shard.Requests, Block: w.requestBlock}, w.requests.header.Segment.Start
-	w.requests.add(request)
-	w.requested = max(w.requested, request.Number+1)
-	surges := w.requests.surges()
-	if surges { // It cannot wait for the client's next tick to notice that.
-		w.client.CompressFast()
-	}
-	if surges || w.requests.full() {
-		w.endRequests()
-	}
+	w.gathered, w.gatheredSize = append(w.gathered, x), w.gatheredSize+len(request.Prompt)
 	return nil
 }
 
@@ -230,15 +212,15 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 // it returns an error, the gateway must call retain before any frame has output of the exchange, and treat the result
 // like that of Request.
 func (w *Writer) RequestLater(request *link.Exchange) (retain func() *Confirmation, _ error) {
-	w.requestsMu.Lock()
-	defer w.requestsMu.Unlock()
+	w.arrivalsMu.Lock()
+	defer w.arrivalsMu.Unlock()
 	w.client.doubtful.Add(1)
 	x, _, err := w.arrive(request, false)
 	return func() *Confirmation {
 		w.framesMu.Lock()
 		defer w.framesMu.Unlock()
-		w.requestsMu.Lock()
-		defer w.requestsMu.Unlock()
+		w.arrivalsMu.Lock()
+		defer w.arrivalsMu.Unlock()
 		if w.isClosed() {
 			return resolvedWith(errClosed)
 		}
@@ -249,7 +231,7 @@ func (w *Writer) RequestLater(request *link.Exchange) (retain func() *Confirmati
 }
 
 // arrive opens an exchange, and returns an error if it must be refused. Otherwise, if charge is set, it charges the
-// client for the prompt. The caller holds requestsMu.
+// client for the prompt. The caller holds arrivalsMu.
 func (w *Writer) arrive(request *link.Exchange, charge bool) (x *exchange, large bool, _ error) {
 	w.bound.Store(max(w.bound.Load(), request.Number+1))
 	x = &exchange{number: request.Number, request: request, arrived: w.client.now.Load()}
@@ -353,14 +335,19 @@ func (w *Writer) EndFrame(f *link.Frame) {
 	w.writeCopies()
 }
 
-// admitArrived moves the exchanges that have begun since the last frame to open. The caller holds framesMu.
+// admitArrived moves the exchanges that have begun since the last frame to open, with their requests in segments. The caller
+// holds framesMu.
 func (w *Writer) admitArrived() {
-	w.requestsMu.Lock()
-	defer w.requestsMu.Unlock()
+	w.arrivalsMu.Lock()
 	for _, x := range w.arrived {
 		w.open[x.number] = x
 	}
 	w.arrived = slices.Delete(w.arrived, 0, len(w.arrived))
+	w.arrivalsMu.Unlock()
+
+	w.requestsMu.Lock()
+	defer w.requestsMu.Unlock()
+	w.addGathered()
 }
 
 // hasOutput reports whether p's exchange has had output, may still have some, or has results of idle work. Only such
@@ -531,12 +518,13 @@ func (w *Writer) endWhenIdle() {
 	}
 }
 
-// endSegments ends the current segments of requests and frames, and calls andThen while it still holds both locks.
+// endSegments ends the current segments of requests and frames, and calls andThen while it still holds its locks.
 func (w *Writer) endSegments(andThen func()) {
 	w.framesMu.Lock()
 	defer w.framesMu.Unlock()
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
+	w.addGathered()
 	if w.requests != nil {
 		w.endRequests()
 	}
@@ -552,6 +540,9 @@ func (w *Writer) Close() {
 	w.client.writers.CompareAndDelete(w.conn, w)
 	w.client.note(w)
 	w.endSegments(func() {
+		w.arrivalsMu.Lock()
+		defer w.arrivalsMu.Unlock()
+		w.gathered, w.gatheredSize = nil, 0 // No frame can follow them.
 		if !w.isClosed() {
 			close(w.closed)
 		}

@@ -18,7 +18,10 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 	c.ring.Store(&ring{accord: c.self.Accord(), codes: shard.CodesFor(1, false), vaults: []*vaultQueue{{client: c, ctx: t.Context()}}})
 	w := c.Writer(link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
 	defer w.Close()
-	request := func(number uint64) { w.Request(&link.Exchange{Number: number}) }
+	request := func(number uint64) {
+		w.Request(&link.Exchange{Number: number})
+		w.CompressRequests()
+	}
 	unconfirmed := func() []*Confirmation {
 		w.sequence.mu.Lock()
 		defer w.sequence.mu.Unlock()
