@@ -129,6 +129,8 @@ type Comparison struct {
 	Audit         Audit
 	Sealed        int64  // how many receipts were looked up, under [Plan.History]; all were sealed
 	Proxy         string // the program that stood in the audit's place, if any
+
+	requests []timedRequest // of the audited trial
 }
 
 // Added returns the latency that the audit adds.
@@ -255,6 +257,7 @@ func (b *Bench) runAudited(ctx context.Context, p Plan) (c *Comparison, err erro
 	if c.Audit, err = b.Audited.Audit(ctx); err != nil {
 		return nil, err
 	}
+	c.requests = b.Audited.readRequests(c.Audited)
 	c.Sealed, err = b.Audited.CheckSealed(ctx)
 	return c, err
 }

@@ -8,7 +8,7 @@
 // Read bench.go first, for the comparison and the search for the highest rate. trial.go runs one trial,
 // host.go says how good the machine was meanwhile, and cluster.go starts a cluster and checks its audit.
 // proxy.go puts an ordinary proxy in the audit's place. report.go has the measurements on offer, and figures.go their summary.
-// where.go says where a trial's time went. distant.go puts the cluster across an imitated network.
+// where.go and slowest.go say where a trial's time went. distant.go puts the cluster across an imitated network.
 package bench
 
 import (

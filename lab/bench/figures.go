@@ -100,6 +100,7 @@ func (c *Comparison) Figures() (f Figures) {
 		t.addStages(&f)
 	}
 	t.addTail(&f)
+	addSlowest(&f, c.requests)
 	return f
 }
 
