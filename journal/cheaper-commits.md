@@ -44,7 +44,7 @@ That is about 6%, and the ranges overlap. The vaults, which had not changed, var
 
 ### With the other roles' new paths
 
-*Quiet*, in three runs each, before those last two changes. The second column had the replicas [linger](shared-syncs.md) for taps that send in the same round, as vaults do for gateways. **That gained nothing, and was dropped.** The likely reason is that a round's frames are confirmed and hashed at different times, so that they reach a replica over more than a millisecond.
+*Quiet*, in three runs each, before those last two changes. The second column had the replicas [linger](shared-syncs.md) for taps that send in the same round, as vaults do for gateways. **That gained nothing, and was dropped.** It is `lingering-replicas` in [experiments/frames](../experiments/frames/frames_test.go). The likely reason is that a round's frames are confirmed and hashed at different times, so that they reach a replica over more than a millisecond.
 
 | Cores | As it is | Lingering |
 |---|---|---|

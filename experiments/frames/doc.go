@@ -7,4 +7,5 @@
 // They are for measuring only. The one named overlap can get an honest operator accused.
 //
 // linger.patch is the design that lost in journal/intake.md. Apply it to commit 16eaf28f with "git apply".
+// several-loops.patch lost in journal/many-links.md, and applies to commit b7bfb4ba.
 package frames

@@ -37,6 +37,9 @@ var designs = map[string][]change{
 	"copies": {{"internal/operator/retention/client.go", "self, nil)",
 		"self, func(int) shard.Shape { return shard.Shape{Data: 1, Parity: 2} })"}},
 
+	// Replicas wait up to a millisecond for the taps that send in every round, to share a sync: see journal/cheaper-commits.md.
+	"lingering-replicas": {{"internal/replica/lanes/store.go", "s.batches.Wary = true", "s.batches.Wary, s.batches.Lingers = true, true"}},
+
 	// The tap gets a frame before the vaults have confirmed it, and commits it meanwhile. The design that was measured also
 	// held the release until the confirmation came, and builds at bab205ae. This does not, so it shows the most that could be gained.
 	"overlap": {
