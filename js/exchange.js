@@ -61,6 +61,7 @@ export function readSaved(saved) {
   if (whole.startsWith("{")) return { body: whole, comments };
   let [body, length] = ["", 0];
   for (const line of whole.split(/\r*\n/).filter((line) => line !== "" && line !== ": keep-alive")) {
+    if (length === 0 && line === 'data: {"type":"keepalive"}') continue;
     const [, kind, text] = /^: tapseal-(receipt|interim) ([\w.-]+)$/.exec(line) ?? [];
     if (kind) {
       comments.push({ text, interim: kind === "interim", at: body.length, length });

@@ -38,9 +38,13 @@ var (
 )
 
 // tooLarge returns the error for a body that is over the limit.
-func (s *server) tooLarge() *openai.Error {
-	return &openai.Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the " + strconv.Itoa(s.MaxBody()) +
+func (s *server) tooLarge(h *head) *openai.Error {
+	e := &openai.Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the " + strconv.Itoa(s.MaxBody()) +
 		" bytes that the accord allows. Send fewer or smaller pictures and messages."}
+	if openai.ResponsesFor(h.agent).Codex { // To compact a thread it sends all of it, and leaves some out only after this code.
+		e.Status, e.Detail = 400, "context_length_exceeded"
+	}
+	return e
 }
 
 // wrongMethod returns the error for a path that takes only the given methods.
@@ -63,6 +67,6 @@ func clientError(err error) *openai.Error {
 // closesConnection reports whether the connection must be closed after this error, because the server did
 // not read the whole body and cannot tell where the next request begins.
 func closesConnection(e *openai.Error) bool {
-	return e == errStalled || e == errWeStalled || e == errBody || e != nil && e.Status == 413 && e != openai.ErrPromptSize || e == errHeaders ||
-		e == errMalformed || e == errCleartext || e == errCoding
+	return e == errStalled || e == errWeStalled || e == errBody || e == errHeaders || e == errMalformed || e == errCleartext ||
+		e == errCoding || e != nil && e.Code == "request_too_large" && e != openai.ErrPromptSize
 }

@@ -120,7 +120,7 @@ func (s *server) admit(st *stream) (wanted bool, json []byte, e *openai.Error) {
 	case h.compressed:
 		e = errCompressed
 	case h.length > s.MaxBody():
-		e = s.tooLarge()
+		e = s.tooLarge(h)
 	default:
 		wanted = s.reserve(st)
 		if !wanted {

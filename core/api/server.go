@@ -163,8 +163,8 @@ func newServer(backend Backend, o Options) *server {
 	if o.TLS != nil {
 		o.TLS = o.TLS.Clone()
 		o.TLS.NextProtos = []string{"h2", "http/1.1"}
-		o.TLS.GetConfigForClient = refuseIfGone
 		o.TLS.DynamicRecordSizingDisabled = true // small records would cost a system call each
+		o.TLS.GetConfigForClient = sparingNode(o.TLS, refuseIfGone)
 	}
 	s := &server{Options: o, backend: backend, began: time.Now(), opened: make(chan struct{})}
 	s.leaving, s.leave = context.WithCancel(context.Background())
@@ -302,6 +302,11 @@ func (s *server) start(st *stream, body []byte, fit func(int) bool) (*Call, *ope
 	model := s.model(request.Model)
 	if model == nil {
 		return nil, openai.ErrUnknownModel
+	}
+	if blind := request.Blind(d, model); blind != nil {
+		if request, err = openai.ParseUnder(s.FieldRules(), blind, body, s.MaxTokens); err != nil {
+			return nil, clientError(err)
+		}
 	}
 	if e := request.CheckFeatures(model); e != nil {
 		return nil, e

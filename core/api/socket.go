@@ -219,7 +219,7 @@ func (s *socket) hasUnread() bool {
 
 // refuseIfGone is a [tls.Config.GetConfigForClient], which runs just before the costly part of a handshake. It ends one whose
 // client has hung up after its first message.
-func refuseIfGone(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func refuseIfGone(hello *tls.ClientHelloInfo) error {
 	s := hello.Conn.(*socket)
 	gone := s.ask(func(fd int) bool {
 		n, _, err := syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK)
@@ -227,9 +227,9 @@ func refuseIfGone(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	})
 	s.abandoned = gone
 	if gone || s.closed.Load() { // A socket that the server has closed cannot be asked.
-		return nil, net.ErrClosed
+		return net.ErrClosed
 	}
-	return nil, nil
+	return nil
 }
 
 // isBehind reports whether the kernel holds over so many bytes that the client has no room for. It would take a

@@ -59,7 +59,7 @@ func (st *stream) upload(data []byte, last bool) bool {
 		limit = s.MaxBody()
 	}
 	if len(st.body)+len(data) > limit {
-		st.answer(nil, s.tooLarge())
+		st.answer(nil, s.tooLarge(&st.head))
 		return false
 	}
 	if last && len(st.body) == 0 { // It needs no room to grow.

@@ -58,7 +58,7 @@ func withSamplingLimits(limits map[string]limit) map[string]limit {
 const (
 	noLogProbabilities = "For log-probabilities, send the request to " + CompletionsPath
 	onlyText           = "Answers are text only, so leave it out"
-	noFiles            = "A link takes no files or audio, so send their text"
+	noFiles            = "A link takes no files or audio, and does not support PDFs, so send their text" // Claude Code knows "does not support PDFs"
 )
 
 func (Chat) readRequest(r *Reader, q *Request) {

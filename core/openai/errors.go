@@ -50,6 +50,7 @@ var (
 // words never reach the client, since no replay could check them.
 //
 // The operator chooses among these, so each one more lets it signal more. See [wire.ErrorKindBits].
+// Claude Code tries again without its pictures if it reads "could not process image".
 var EngineErrors = map[wire.FinishReason]*Error{
 	wire.Unauthorized:   {Status: 401, Code: "invalid_api_key", Message: "The inference server did not accept the API key. Check the Authorization header."},
 	wire.Unpaid:         {Status: 402, Code: "payment_required", Message: "The operator wants payment before it serves this API key. Check your account."},
@@ -58,7 +59,7 @@ var EngineErrors = map[wire.FinishReason]*Error{
 	wire.OverQuota10s:   overQuota("10"),
 	wire.OverQuota60s:   overQuota("60"),
 	wire.ContextTooLong: ContextTooLong(0), // a call puts in its own model's
-	wire.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Check its tools, schemas and images, and the order of its messages."},
+	wire.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Perhaps it could not process images, tools or schemas, or the order of the messages."},
 }
 
 // ContextTooLong returns that error for a model with the given context. Agents shorten a conversation, and routers

@@ -51,6 +51,9 @@ func (q *Request) readClientMetadata(r *Reader) {
 	}
 }
 
+// FromCodex reports whether the client says that it is Codex.
+func (q *Request) FromCodex() bool { return q.fromCodex }
+
 // checkOffered returns an error if the request depends on a tool that it may only offer.
 func (q *Request) checkOffered() error {
 	p := &q.prompt

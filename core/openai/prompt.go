@@ -41,6 +41,7 @@ type promptBuilder struct {
 	// messages is promptStart and the messages so far. The rest is inserted later, in the same memory.
 	messages                   []byte
 	hasToolMessages, hasImages bool
+	blind                      bool // see blind.go
 }
 
 const promptStart = `{"messages":[`
@@ -89,6 +90,11 @@ func (p *promptBuilder) hasMessages() bool { return len(p.messages) > len(prompt
 
 // add appends a message to the conversation.
 func (p *promptBuilder) add(m *message) {
+	for i := 0; p.blind && i < len(m.parts); i++ {
+		if m.parts[i].image != nil {
+			m.parts[i] = part{text: Quoted(imageLeftOut)}
+		}
+	}
 	b := append(append(separate(p.messages), `{"role":"`...), m.role...)
 	b = append(b, `","content":`...)
 	switch {

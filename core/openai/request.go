@@ -152,8 +152,11 @@ func (q *Request) CheckFeatures(m *wire.Model) *Error {
 		{q.IgnoreEOS, wire.IgnoreEOS, "ignore_eos", "ignore_eos"},
 	} {
 		if use.used && !slices.Contains(m.Accepts, use.feature) {
-			param := cmp.Or(use.param, q.firstUse[use.feature])
-			return &Error{Status: 400, Code: "unsupported_by_model", Param: param, Message: fmt.Sprintf(
+			param, lead := cmp.Or(use.param, q.firstUse[use.feature]), ""
+			if use.feature == wire.Images { // Claude Code goes on without its pictures if it reads these words.
+				lead = "Could not process image. "
+			}
+			return &Error{Status: 400, Code: "unsupported_by_model", Param: param, Message: lead + fmt.Sprintf(
 				"The model %s does not accept %s, as in the field %s: its profile in the accord lacks the feature %s. "+
 					"Leave that out, or choose another model.", m.Name, use.what, param, use.feature)}
 		}

@@ -35,6 +35,8 @@ const (
 
 	// KeepAlive is the comment that a stream gets while it waits for text.
 	KeepAlive = ": keep-alive\n\n"
+	// KeepAliveEvent now and then takes its place for Codex, whose timer counts only events. No receipt covers either.
+	KeepAliveEvent = `data: {"type":"keepalive"}` + "\n\n"
 )
 
 // A meter in front of a tap sets UsageHeader to RunningUsage in a request. An unstreamed answer then has a line of

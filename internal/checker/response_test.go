@@ -152,13 +152,15 @@ func TestKeepAlivesChangeNothingThatAProbeFinds(t *testing.T) {
 		text = `data: {"id":"chatcmpl-0","object":"chat.completion.chunk",` +
 			`"choices":[{"index":0,"delta":{"content":"hello"},"finish_reason":null}]}` + "\n\n"
 		done    = "data: [DONE]\n\n"
+		event   = openai.KeepAliveEvent
 		refusal = `data: {"error":{"code":"overloaded"}}` + "\n\n"
 	)
 	comment := openai.ReceiptComment + openaitest.Receipt(b.Cluster, "tap-0", template.Body, text, done) + "\n\n"
 	for rest, want := range map[string]sighting{
 		"": dark, ": keep": odd, refusal: dark, "event: error\n" + refusal: dark, text + comment + done: receipted,
 		text + done: unreceipted, refusal + text + done: unreceipted, text + refusal: odd, ": hello\n\n" + refusal: odd,
-		refusal + "data: hello\n\n": odd,
+		refusal + "data: hello\n\n":                      odd,
+		event + openai.KeepAlive + text + comment + done: receipted, event + refusal: dark, event + text + done: unreceipted,
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			io.WriteString(w, openai.KeepAlive+openai.KeepAlive+rest)

@@ -210,7 +210,7 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	}
 	defer decoded.Close()
 	limited := &io.LimitedReader{R: decoded, N: probeBytes}
-	body := bufio.NewReaderSize(limited, len(openai.KeepAlive))
+	body := bufio.NewReaderSize(limited, len(openai.KeepAliveEvent))
 	x.keptAlive, x.err = skipKeepAlives(body)
 	if x.err == nil {
 		x.firstBytes, x.err = s.read(body, &received)
@@ -271,12 +271,16 @@ func statedConnection(response *http.Response) *wire.Connection {
 func skipKeepAlives(body *bufio.Reader) (some bool, _ error) {
 	for n := 1; ; n++ {
 		start, err := body.Peek(n)
+		form := openai.KeepAlive
+		if some && len(start) > 0 && start[0] != form[0] {
+			form = openai.KeepAliveEvent
+		}
 		switch {
-		case err == io.EOF || err == nil && start[n-1] != openai.KeepAlive[n-1]:
+		case err == io.EOF || err == nil && start[n-1] != form[n-1]:
 			return some, nil
 		case err != nil:
 			return some, err
-		case n == len(openai.KeepAlive):
+		case n == len(form):
 			body.Discard(n)
 			some, n = true, 0
 		}

@@ -70,7 +70,7 @@ func check(request, response []byte, receipt string, checkOne func(*link.Sent, *
 			comment, isReceipt = interim, true
 		}
 		switch {
-		case string(event) == openai.KeepAlive:
+		case string(event) == openai.KeepAlive, sent.Length == 0 && string(event) == openai.KeepAliveEvent:
 		case !isReceipt && sent.Length < last.Length:
 			sent.Add(event)
 		case !isReceipt:

@@ -35,7 +35,7 @@ func TestEveryPackageTakesKeepAlivesAndARefusalAfterThem(t *testing.T) {
 			}
 		})
 		saved := checkInGo(t, s.config, j)[0].Exchange
-		saved.Response = append([]byte(openai.KeepAlive), saved.Response...)
+		saved.Response = append([]byte(openai.KeepAlive+openai.KeepAliveEvent+openai.KeepAlive), saved.Response...)
 		withEachProver(t, func(t *testing.T, run checker) {
 			if o := run(t, s.config, job{Exchange: saved})[0]; o.Failure != "" {
 				t.Errorf("a response that was saved with its keep-alive gave %+v", o)

@@ -43,7 +43,7 @@ func output(t *testing.T, program *exec.Cmd) string {
 func TestCodexGetsThroughATurnWithToolCalls(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	home, work := harness.InstallPackages(t, "testdata/codex"), t.TempDir()
+	home, work := harness.InstallPackages(t, "testdata/agents"), t.TempDir()
 	codex := func(url string, flags ...string) string {
 		ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 		defer cancel()

@@ -53,7 +53,9 @@ type Writer struct {
 	progress
 	preamble wire.Hash
 
-	context uint32 // the model's, in tokens
+	context     uint32 // the model's, in tokens
+	needsEvents bool   // some of its keep-alives must be events
+	keepAlives  uint8  // how many it has had, modulo 256
 
 	// Receipts, if it is set during the backend's Start, is asked for a receipt when a stream that lacks
 	// EveryRelease ends with an error.
@@ -79,6 +81,7 @@ func (w *Writer) Init(call *api.Call) {
 	q := call.Parsed
 	w.client, w.encoder, w.context = call, call.Dialect.NewEncoder(q, call.Salt), call.Model.Context
 	w.stream, w.everyRelease, w.embeds = q.Stream, call.EveryRelease, link.Embeds(q.Prompt)
+	w.needsEvents = q.FromCodex() && !call.EveryRelease // A client that checks receipts takes only the comment.
 	if call.Metered {
 		w.meter = &meter{id: openai.IDOf(call.Salt), model: call.Model.Name}
 	}
@@ -213,7 +216,10 @@ func (w *Writer) SendInterim() {
 // from then on a refusal is an error event.
 func (w *Writer) KeepAlive() {
 	w.comment(func() []byte {
-		w.keptAlive = true
+		w.keptAlive, w.keepAlives = true, w.keepAlives+1
+		if w.needsEvents && !w.begun && w.keepAlives%16 == 0 { // every four minutes, and Codex waits for five
+			return []byte(openai.KeepAliveEvent)
+		}
 		return []byte(openai.KeepAlive)
 	})
 }
