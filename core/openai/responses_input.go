@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"fmt"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file turns the input of a Responses request into the messages of a prompt.
@@ -21,6 +25,7 @@ type conversation struct {
 	endsInText bool    // the turn's last item was a message
 	referenced Quoted  // the id in the previous item, if that was a reference that still needs its memo
 	memoBytes  int     // how much the memos so far have added to the prompt
+	unasked    int     // how many results so far have had no call
 }
 
 func (q *Request) readInput(r *Reader) {
@@ -47,7 +52,7 @@ func (q *Request) readInput(r *Reader) {
 		case "function_call", "custom_tool_call":
 			c.add(readCallItem(r))
 		case "function_call_output", "custom_tool_call_output":
-			c.add(readResultItem(r))
+			c.readResult(r)
 		case "tool_search_call":
 			c.add(readSearchCall(r))
 		case "tool_search_output":
@@ -173,7 +178,10 @@ func readCallItem(r *Reader) message {
 	return message{role: "assistant", calls: []toolCall{c}}
 }
 
-func readResultItem(r *Reader) message {
+// readResult adds a tool's result. One that answers no call, as Codex sends for a goal, must name its tool. It gets a
+// call of its own, since chat templates take a result only after one.
+func (c *conversation) readResult(r *Reader) {
+	var tool, namespace Quoted
 	m := message{role: "tool"}
 	for name := range r.Members() {
 		switch string(name) {
@@ -181,15 +189,23 @@ func readResultItem(r *Reader) message {
 			m.callID = r.callID()
 		case "output":
 			m.parts = readContent(r)
-		case "name", "namespace": // which the call has too
-			r.Text()
+		case "name":
+			tool = r.Text()
+		case "namespace":
+			namespace = r.Text()
 		default:
 			r.other(resultItemFields)
 		}
 	}
+	if m.callID == nil && len(tool) > 0 && len(tool) <= link.MaxToolName {
+		r.uses(wire.Tools)
+		c.unasked++
+		m.callID = fmt.Appendf(nil, "unasked_%d", c.unasked)
+		c.add(message{role: "assistant", calls: []toolCall{{m.callID, r.qualified(namespace, tool), Quoted("{}")}}})
+	}
 	r.require(len(m.callID) > 0, "call_id")
 	r.require(m.parts != nil, "output")
-	return m
+	c.add(m)
 }
 
 // readContent reads a string, or an array of texts and images. The result is never nil.

@@ -149,6 +149,19 @@ func TestARefusedResponsesRequestIsToldWhatToDo(t *testing.T) {
 	}
 }
 
+func TestAResultThatAnswersNoCallGetsOne(t *testing.T) {
+	const result = `{"type":"function_call_output","name":"goal","namespace":"agent","output":"x"}`
+	pair := func(id string) string {
+		return `{"role":"assistant","tool_calls":[{"id":"` + id + `","type":"function","function":{"name":"agent__goal","arguments":"{}"}}]},` +
+			`{"role":"tool","tool_call_id":"` + id + `","content":"x"}`
+	}
+	wantSame(t, Responses{}, input(result+","+result), saying(pair("unasked_1")+","+pair("unasked_2")))
+	_, err := Parse(Responses{}, []byte(input(`{"type":"function_call_output","output":"x"}`)), MaxTokens)
+	if e, ok := err.(*Error); !ok || e.Param != "input[0].call_id" {
+		t.Errorf("with no name either: %v", err)
+	}
+}
+
 // Escaped, these memos are over four times the size of the body. They must be refused before they are built.
 func TestMemosCannotInflateARequest(t *testing.T) {
 	memo := reference("msg_0") + "," + reference("rs_memo.msg_0."+strings.Repeat("A", MaxBody/8))
