@@ -13,7 +13,7 @@ var (
 		"can replay: under /v1, chat/completions, responses, messages, completions, embeddings, rerank and models. " +
 		"Other APIs, such as audio and images, are not audited, and so are not served for any model."}
 	errNotStored = &openai.Error{Status: 404, Code: "unknown_url", Message: openai.NoState +
-		". Keep each output, and send it in the input of the next POST /v1/responses."}
+		". Keep each output, and send it in the input of the next POST /v1/responses. To have a summary made, end that input with a compaction_trigger."}
 	errNoBatches = &openai.Error{Status: 404, Code: "unknown_url", Message: openai.NoState +
 		". So batches and files stay outside the site. Send each request by itself, with its files' contents."}
 	errCompressed = &openai.Error{

@@ -35,6 +35,7 @@ type Request struct {
 	dropped          droppedTool
 	found            foundTools
 	fromCodex        bool // see offered.go
+	compacts         bool // see responses_compaction.go
 	continues        bool // the client takes the answer for the rest of its last message
 	policyTokens     int  // the accord's limit on an answer
 	choseLimit       bool

@@ -38,7 +38,7 @@ func (q *Request) readInput(r *Reader) {
 	for range r.Elements() {
 		kind := r.objectType("message", "A link has no hosted tools, and stores nothing",
 			"message", "reasoning", "function_call", "function_call_output", "custom_tool_call",
-			"custom_tool_call_output", "tool_search_call", "tool_search_output", "item_reference")
+			"custom_tool_call_output", "tool_search_call", "tool_search_output", "item_reference", "compaction", "compaction_trigger")
 		if kind == "item_reference" {
 			c.readReference(r)
 			continue
@@ -57,6 +57,8 @@ func (q *Request) readInput(r *Reader) {
 			c.add(readSearchCall(r))
 		case "tool_search_output":
 			c.add(q.readSearchOutput(r))
+		case "compaction", "compaction_trigger":
+			c.add(q.readCompaction(r, kind == "compaction_trigger"))
 		}
 	}
 	c.requireMemo(r)

@@ -80,6 +80,9 @@ func (d Responses) readRequest(r *Reader, q *Request) {
 	r.require(p.hasMessages(), "input")
 	q.addFound(r)
 	q.qualifyChoice(r)
+	if q.compacts {
+		p.toolChoice, p.forcedTool = "none", nil
+	}
 	if len(q.instructions) > 0 {
 		p.addFirst(&message{role: "system", text: q.instructions})
 	}

@@ -23,6 +23,7 @@ type ResponseHeader struct {
 	Settings  Settings
 	Aliases   map[string]Alias // by the name that the model calls
 	Memos     bool             // see memoPrefix
+	Compacts  bool             // see responses_compaction.go
 }
 
 // A ResponsesEncoder writes the body of one response.
@@ -51,7 +52,8 @@ type item struct {
 	status string
 	Alias  // of the function that is called
 	text   []byte
-	isMemo bool
+
+	isMemo, isCompaction bool
 }
 
 // ItemKinds has what differs between the kinds of item.
@@ -72,7 +74,7 @@ func (d Responses) NewEncoder(q *Request, salt wire.Salt) Encoder {
 	id := IDOf(salt)
 	h := ResponseHeader{
 		Id: string(id[:]), CreatedAt: createdAt(salt), Model: q.Model,
-		Settings: settingsOf(q), Aliases: q.aliases, Memos: d.SendsReferences && !q.noStore,
+		Settings: settingsOf(q), Aliases: q.aliases, Memos: d.SendsReferences && !q.noStore, Compacts: q.compacts,
 	}
 	return &ResponsesEncoder{ResponseHeader: h, Stream: q.Stream, Kept: len(h.Settings.Small) + len(h.Settings.Bulky)}
 }
@@ -114,7 +116,11 @@ func (e *ResponsesEncoder) Part(b []byte, p link.Piece) []byte {
 		b = e.openItem(e.closeItem(b, "completed"), link.Content, "")
 	}
 	e.last = &link.Piece{Finish: p.Finish, Usage: p.Usage, Cached: p.Cached}
-	return e.closeItem(b, e.status())
+	b = e.closeItem(b, e.status())
+	if e.Compacts && p.Finish == wire.Stop {
+		return e.appendCompaction(b)
+	}
+	return b
 }
 
 func (e *ResponsesEncoder) Done(b []byte) []byte { return e.responseEvent(b, "response."+e.status()) }
@@ -247,6 +253,9 @@ func (e *ResponsesEncoder) appendResponse(b []byte) []byte {
 
 func (it item) append(b []byte) []byte {
 	b = AppendString(append(b, `{"id":`...), it.id)
+	if it.isCompaction {
+		return append(AppendString(append(b, `,"type":"compaction","encrypted_content":`...), it.text), '}')
+	}
 	switch it.kind {
 	case link.Arguments:
 		kind, field := "function_call", `,"arguments":`

@@ -90,16 +90,24 @@ const summary = "So far there were nine."
 
 func TestCodexCompactsAThreadThatNearlyFillsTheContext(t *testing.T) {
 	d := newDesk(t, new(scriptedEngine))
-	d.engine.follow(func(p *prompt) reply {
-		switch {
-		case p.has(summary):
-			return done
-		case isCompaction(p):
-			return reply{text: summary}
+	// With only a base URL it takes the link for OpenAI, and leaves the summary to the server.
+	for provider, lead := range map[string]string{"link": "Another language model", "openai": "replaced by this summary"} {
+		d.engine.follow(func(p *prompt) reply {
+			switch {
+			case p.has(summary) && p.has(lead):
+				return done
+			case isCompaction(p):
+				return reply{text: summary}
+			}
+			return reply{tool: "goals__get_goal", arguments: "{}", tokens: engineContext - 1000}
+		})
+		for _, turn := range [][]string{{task}, {"resume", "--last", "Go on."}} {
+			codex := d.codexExec(append([]string{"--config=model_provider=" + provider, "--config=openai_base_url=" + d.cluster.Links[0] + "/v1",
+				fmt.Sprint("--config=model_context_window=", engineContext)}, turn...)...)
+			codex.Env = append(codex.Env, "CODEX_API_KEY=any")
+			d.wantSays(done.text, codex)
 		}
-		return reply{tool: "goals__get_goal", arguments: "{}", tokens: engineContext - 1000}
-	})
-	d.wantSays(done.text, d.codexExec(task, fmt.Sprint("--config=model_context_window=", engineContext)))
+	}
 	d.cluster.WantClean()
 }
 

@@ -35,7 +35,7 @@ func TestLLMComplyPassesEachAPI(t *testing.T) {
 	c := startScripted(t, new(scriptedEngine))
 	for api, cases := range map[string]int{"openai-chat": 8, "open-responses": 12, "anthropic": 8} {
 		var report struct{ Summary struct{ Passed, Failed int } }
-		printed := run("-m", "llm_comply", "-u", c.Links[0]+"/v1", "-k", "any", "-m", scriptedModel, "--format", api, "--json")
+		printed := run("-c", "from llm_comply.cli import main; main()", "-u", c.Links[0]+"/v1", "-k", "any", "-m", scriptedModel, "--format", api, "--json")
 		check(t, json.Unmarshal([]byte(printed), &report))
 		if report.Summary.Passed != cases || report.Summary.Failed > 0 {
 			t.Errorf("%s: %s", api, printed)

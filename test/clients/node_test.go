@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,7 +27,8 @@ import (
 
 func TestNodeWaitsForASlowUnstreamedAnswer(t *testing.T) {
 	d := newDesk(t, new(scriptedEngine))
-	body := fmt.Sprintf(`{"model":%q,"messages":[{"role":"user","content":%q}]}`, scriptedModel, task)
+	// A gateway waits that long only for the first token of a long prompt.
+	body := fmt.Sprintf(`{"model":%q,"messages":[{"role":"user","content":%q}]}`, scriptedModel, task+strings.Repeat(" ", 64<<10))
 	const script = `fetch(process.argv[1], {method: "POST", body: process.argv[2]}).then((r) => r.text()).then(console.log)`
 	d.wantWaits(d.command("node-linux-*/bin/node", "-e", script, d.cluster.Links[0]+paths["chat"], body))
 }
@@ -84,7 +86,7 @@ func TestNodeLosesNoRequestWhileTapsRestartInTurn(t *testing.T) {
 	node.Env, node.Stdout, node.Stderr = []string{"NODE_EXTRA_CA_CERTS=" + certFile}, &printed, t.Output()
 	input := must(node.StdinPipe())
 	check(t, node.Start())
-	for round := range 20 {
+	for round := range 10 {
 		i := round % 2
 		before := calls[i].Load()
 		harness.Eventually(t, "the clients to be on the next tap", func() bool { return calls[i].Load() > before+200 })

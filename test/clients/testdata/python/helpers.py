@@ -61,7 +61,7 @@ want_refusal(
 want_refusal("send their text", lambda: openai_client.responses.create(model=model, input=[{"role": "user", "content": [file]}]))
 want_refusal("summar", lambda: openai_client.responses.compact(model=model, input=task))
 want_refusal(
-    "summar",
+    "Shorten the messages yourself",
     lambda: anthropic_client.beta.messages.create(
         model=model, max_tokens=9, messages=question, context_management={"edits": [{"type": "compact_20260112"}]}
     ),
