@@ -233,3 +233,107 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is slowing down a caller that is over its quota; its log names the key"
           runbook: docs/operate/runbook.md#a-caller-is-over-its-quota
+
+  # These are the operator's view of its links. All their metrics come from its gateways, inside the firewall.
+  # The objectives are that 99.99% of requests are served, and that the audit adds at most 25 ms to 99% of them.
+  # A burn rate of 1 would just meet an objective. At 14.4, an hour uses 2% of what 30 days allow.
+  - name: tapseal-site
+    interval: 15s
+    rules:
+      - record: tapseal:refused:rate1m # Each of a tap's gateways reports the same count.
+        expr: sum(max by (tap, code) (rate(tapseal_site_tap_refusals_total[1m])))
+      - record: tapseal:errors:rate1m
+        expr: tapseal:refused:rate1m + sum(rate(tapseal_gateway_requests_total{outcome=~"aborted|uncommitted"}[1m]))
+      - record: tapseal:ended:rate1m # The taps count the refusals.
+        expr: sum(rate(tapseal_gateway_requests_total{outcome!~"overloaded|unavailable"}[1m]))
+      - record: tapseal:requests:rate1m
+        expr: tapseal:refused:rate1m + tapseal:ended:rate1m
+      - record: tapseal:delayed:rate1m
+        expr: sum(rate(tapseal_gateway_delayed_total[1m]))
+      - alert: TapsealErrorsBurnFast
+        expr: >-
+          sum_over_time(tapseal:errors:rate1m[5m]) / sum_over_time(tapseal:requests:rate1m[5m]) / 0.0001 > 14.4
+          and sum_over_time(tapseal:errors:rate1m[1h]) / sum_over_time(tapseal:requests:rate1m[1h]) / 0.0001 > 14.4
+          and sum_over_time(tapseal:errors:rate1m[5m]) * 15 > 10
+        labels: {severity: page}
+        annotations:
+          summary: 'Requests fail {{ $value | printf "%.0f" }} times as often as the objective allows; run tapseal status'
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealErrorsBurn
+        expr: >-
+          sum_over_time(tapseal:errors:rate1m[2h]) / sum_over_time(tapseal:requests:rate1m[2h]) / 0.0001 > 3
+          and sum_over_time(tapseal:errors:rate1m[1d]) / sum_over_time(tapseal:requests:rate1m[1d]) / 0.0001 > 3
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'Requests have long failed {{ $value | printf "%.0f" }} times as often as the objective allows'
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealDelayBurnsFast # An hour's window would take nine minutes to show even that every request is slow.
+        expr: tapseal:delayed:rate1m / tapseal:ended:rate1m / 0.01 > 14.4 and tapseal:delayed:rate1m * 60 > 10
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: 'The audit adds over 25 ms to {{ $value | printf "%.0f" }}% of requests; run tapseal trace'
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealDelayBurns
+        expr: >-
+          sum_over_time(tapseal:delayed:rate1m[2h]) / sum_over_time(tapseal:ended:rate1m[2h]) / 0.01 > 3
+          and sum_over_time(tapseal:delayed:rate1m[1d]) / sum_over_time(tapseal:ended:rate1m[1d]) / 0.01 > 3
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'The audit has long added over 25 ms to {{ $value | printf "%.0f" }}% of requests; run tapseal trace'
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealEnginesQueue
+        expr: sum(rate(tapseal_gateway_queued_total[1m])) / tapseal:ended:rate1m > 0.1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Over a tenth of requests wait 10 s for an engine's first token; run tapseal trace"
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealLinkNotServing
+        expr: max by (tap) (tapseal_site_tap_ready) == 0
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.tap }} is silent or not ready; tapseal status says why, and whom to call"
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealSealWaits
+        expr: max by (node) (tapseal_site_awaited) > 0
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: "Nothing is sealed until {{ $labels.node }} is back; tapseal status says whom to call"
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealReplicaSlow
+        expr: min by (replica) (tapseal_site_replica_lag_seconds) > 0.25
+        for: 45s
+        labels: {severity: ticket}
+        annotations:
+          summary: "Every tap keeps waiting for {{ $labels.replica }}, which is slow or down; call its party"
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealOwnChallengeFailed
+        expr: count(tapseal_site_failed_challenges > min_over_time(tapseal_site_failed_challenges[1d])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A sample of this site's did not match, or was not revealed; run tapseal standing"
+          runbook: docs/operate/requests.md#your-standing
+      - alert: TapsealOwnFinding
+        expr: count(tapseal_site_findings > min_over_time(tapseal_site_findings[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The office has a new finding; run tapseal findings"
+          runbook: docs/operate/requests.md#your-standing
+      - alert: TapsealBulletinStale
+        expr: max(changes(tapseal_site_bulletin_timestamp_seconds[5m])) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "No word comes from the office, so a mismatch would not show here; call the office"
+          runbook: docs/operate/requests.md#your-standing
+      - alert: TapsealRequestLogDrops
+        expr: increase(tapseal_gateway_log_dropped_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The request log of {{ $labels.instance }} is full or slow, and drops lines"
+          runbook: docs/operate/requests.md#the-request-log

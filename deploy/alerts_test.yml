@@ -197,3 +197,43 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate='firing'})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="TapsealVaultHearsNoTap",instance="cut-off"}', value: 1}]
+
+  - name: a site that meets its objectives raises nothing, though two gateways report the same refusals
+    interval: 15s
+    input_series:
+      - {series: 'tapseal_gateway_requests_total{instance="a",outcome="stop"}', values: 0+15000x480}
+      - {series: 'tapseal_gateway_requests_total{instance="a",outcome="aborted"}', values: 0x480}
+      - {series: 'tapseal_gateway_delayed_total{instance="a",stage="commit"}', values: 0+300x480}
+      - {series: 'tapseal_site_tap_refusals_total{instance="a",tap="t",code="overloaded"}', values: 0+3x480}
+      - {series: 'tapseal_site_tap_refusals_total{instance="b",tap="t",code="overloaded"}', values: 0+3x480}
+      - {series: 'tapseal_site_bulletin_timestamp_seconds{instance="a"}', values: 0+15x480}
+    promql_expr_test:
+      - {expr: "count_over_time(ALERTS{alertstate='firing'}[2h])", eval_time: 2h, exp_samples: []}
+
+  - name: after a good hour, a refusing link and slow commits each page within two minutes
+    interval: 15s
+    input_series:
+      - {series: 'tapseal_gateway_requests_total{instance="a",outcome="stop"}', values: 0+15000x248}
+      - {series: 'tapseal_gateway_requests_total{instance="a",outcome="aborted"}', values: 0x248}
+      - {series: 'tapseal_gateway_delayed_total{instance="a",stage="commit"}', values: 0x240 5000+5000x7}
+      - {series: 'tapseal_site_tap_refusals_total{instance="a",tap="t",code="unavailable"}', values: 0x240 2000+2000x7}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate='firing'})
+        eval_time: 62m
+        exp_samples:
+          - {labels: '{alertname="TapsealErrorsBurnFast"}', value: 1}
+          - {labels: '{alertname="TapsealDelayBurnsFast"}', value: 1}
+
+  - name: a slow burn of either objective is a ticket
+    interval: 15s
+    input_series:
+      - {series: 'tapseal_gateway_requests_total{instance="a",outcome="stop"}', values: 0+15000x120}
+      - {series: 'tapseal_gateway_requests_total{instance="a",outcome="aborted"}', values: 0+10x120}
+      - {series: 'tapseal_gateway_delayed_total{instance="a",stage="commit"}', values: 0+750x120}
+      - {series: 'tapseal_site_tap_refusals_total{instance="a",tap="t",code="unavailable"}', values: 0x120}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate='firing'})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TapsealErrorsBurn"}', value: 1}
+          - {labels: '{alertname="TapsealDelayBurns"}', value: 1}

@@ -112,6 +112,21 @@ func (m *Metrics) Histogram(name, help string) func(took time.Duration) {
 	}
 }
 
+// Read returns the value of one series, or 0 if there is none.
+func (m *Metrics) Read(name string) float64 {
+	var all []series
+	base, _, _ := strings.Cut(name, "{")
+	m.mu.Lock()
+	if f := m.families[base]; f != nil {
+		all = f.series
+	}
+	m.mu.Unlock()
+	if i := slices.IndexFunc(all, func(s series) bool { return s.name == name }); i >= 0 {
+		return all[i].read()
+	}
+	return 0
+}
+
 // Include registers a function that writes whole metrics itself, such as those whose names are not ours to choose.
 func (m *Metrics) Include(write func(io.Writer)) {
 	if m != nil {

@@ -165,6 +165,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		})
 	})
 	defer func() { stop(); background.Wait() }()
+	background.Go(func() { t.keepReport(lanes) })
 	go t.checkSeals(lanes)
 	policy := self.Accord().Limits()
 	var untilTick func() time.Duration

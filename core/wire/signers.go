@@ -96,6 +96,7 @@ var signings = map[string]Signing{
 	"exhibit":      {byReplica, AnyKey, heldByTwo}, // That goes by the keys of its proof, which any replica may sign for.
 
 	// The parties' own words.
+	"bulletin":      {byOffice, NewestKey, alone},
 	"roster-notice": {byOffice, AnyKey, heldByTwo},
 	"withdrawal":    {[]Role{OperatorRole, Replica, Checker}, AnyKey, heldByTwo},
 	"note":          {byOffice, AnyKey, heldByTwo},

@@ -65,6 +65,9 @@ func (c findingsCmd) readPeriod(ctx context.Context) (*wire.Accord, *recount.Rea
 }
 
 func (c findingsCmd) Run(ctx context.Context) error {
+	if inside := c.onlyInside(); inside != nil {
+		return c.runInside(ctx, inside)
+	}
 	a, reading, period, err := c.readPeriod(ctx)
 	if err != nil {
 		return err

@@ -39,6 +39,9 @@ func (c standingCmd) Run(ctx context.Context) error {
 	if c.hasSites() {
 		return c.runForSites(ctx)
 	}
+	if inside := c.onlyInside(); inside != nil {
+		return c.runInside(ctx, inside)
+	}
 	j, err := c.judge(ctx)
 	if err != nil {
 		return err

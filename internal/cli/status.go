@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/health"
 )
 
@@ -22,6 +23,7 @@ type statusCmd struct {
 // A statusRow is a line of the survey, with its node's build if that is known.
 type statusRow struct {
 	health.Line
+	Call string `json:"call,omitempty"` // only for the operator
 	*build.Info
 }
 
@@ -56,19 +58,23 @@ func (c statusCmd) Run(ctx context.Context) error {
 	}
 	rows := make([]statusRow, len(lines))
 	for i, l := range lines {
-		rows[i] = statusRow{l, builds[l.Name]}
+		rows[i] = statusRow{Line: l, Info: builds[l.Name]}
+		if outside == nil {
+			rows[i].Call = health.WhomToCall(inside.Accord(), l)
+		}
 	}
 	err = PrintRows(c.OutputFlags, rows, "NAME\tSTATE\tDETAIL\tWHAT TO DO", func(l statusRow) string {
 		return fmt.Sprintf("%s\t%s\t%s\t%s", l.Name, l.State, l.Detail, l.Advice)
 	})
 	if err == nil && !c.JSON {
 		printBuilds(cmp.Or(outside, inside).Accord(), builds)
+		printCalls(rows)
 	}
 	switch {
 	case err != nil:
 		return err
 	case unwell > 0:
-		const states = "down, not ready, behind, slow, incompatible, degraded, lost or in conflict"
+		const states = "down, not ready, behind, slow, incompatible, degraded, failed, lost or in conflict"
 		return Failed(fmt.Errorf("%s: %d; see docs/operate/runbook.md", states, unwell))
 	case c.JSON:
 	case unchecked == 0:
@@ -81,6 +87,18 @@ func (c statusCmd) Run(ctx context.Context) error {
 		fmt.Println("The operator's nodes and the taps are well. The other parties' nodes were NOT checked: the operator's keys cannot reach them.")
 	}
 	return nil
+}
+
+func printCalls(rows []statusRow) {
+	about := map[string][]string{}
+	for _, r := range rows {
+		if r.Call != "" {
+			about[r.Call] = append(about[r.Call], r.Name)
+		}
+	}
+	for _, party := range slices.Sorted(maps.Keys(about)) {
+		fmt.Printf("Call %s about %s.\n", party, evidence.ListNames(about[party]))
+	}
 }
 
 // printBuilds says which nodes run which build.

@@ -43,8 +43,9 @@ const (
 	Failing    State = "failing-probes" // a checker's test requests get no receipts from a link whose tap is running
 	Degraded   State = "degraded"       // the stored data can survive the loss of fewer vaults than it normally can
 	Damaged    State = "damaged"        // one of its state files is damaged, and it has not replaced that yet
-	Slow       State = "slow"           // an inference server takes much longer than the others of its model
+	Slow       State = "slow"           // an inference server takes much longer than the others of its model, or a replica delays answers
 	NoIdleWork State = "no-idle-work"   // the accord accounts for compute, and a gateway lacks a working idle worker
+	Failed     State = "failed"         // challenges have lately ended as mismatches or missed reveals
 	Lost       State = "lost"           // some confirmed data is gone
 
 	Incompatible State = "incompatible" // it speaks no level that this build does, or works under another accord
@@ -268,6 +269,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	}
 	if outside == nil && progress.verdictsOverdue(self.Accord()) { // Other keys see each checker for themselves.
 		lines = append(lines, Line{"checkers", Behind, fmt.Sprintf("epoch %d has long been revealed, and still waits for verdicts", s.Frozen+1), checkersAdvice})
+	}
+	if outside == nil {
+		slow = append(slow, surveyReports(ctx, inside, lines)...)
 	}
 	if err == nil {
 		models = append(models, surveyOldProfiles(self.Accord(), s)...)

@@ -20,21 +20,24 @@ const (
 	unsealedDetail       = "no published seal covers answers that it has released"
 )
 
-// refusals has the words for each reason that a tap can give, and whom to call about it.
-var refusals = []struct {
+// A refusal has the words for a reason that a tap can give, and whom to call about it.
+type refusal struct {
 	cause          wire.Refusal
+	byAudit        bool // the operator cannot mend it
 	detail, advice string
-}{
-	{wire.GatewaysAreAway, "no gateway is serving it", "check its gateways, their vaults and their engines"},
-	{wire.ReplicasAreAway, "no majority of the replicas answers it", "if other taps are ready, check this one's network; otherwise call the office about the replicas"},
-	{wire.ReplicasRefuse, replicasRefuseDetail, "if your vaults are behind, see to them; otherwise call the office"},
-	{wire.DrawIsUnfetched, "no vault is fetching the audit's draw", "check that the vaults run, have the current accord, and reach the taps"},
-	{wire.LinkHasNotBegun, "its link's first epoch has not begun", "wait; meanwhile its /health keeps a balancer away"},
-	{wire.LaneIsDenied, "the replicas give it no lane", "call the office; the tap's /readyz has their reason"},
-	{wire.ModelsAreBarred, "the checkers cannot replay its models", checkersAdvice},
-	{wire.RelayFails, "it has long been unable to pass openings to the replicas", "call the office about the replicas' room and network"},
-	{wire.SealIsMissing, unsealedDetail, "call the office: the replicas cannot seal, or are lying, or are on old disks"},
-	{wire.HistoryIsLost, "the replicas have lost part of their history", "call the office; " + lossAdvice},
+}
+
+var refusals = []refusal{
+	{wire.GatewaysAreAway, false, "no gateway is serving it", "check its gateways, their vaults and their engines"},
+	{wire.ReplicasAreAway, true, "no majority of the replicas answers it", "if other taps are ready, check this one's network; otherwise call the office about the replicas"},
+	{wire.ReplicasRefuse, true, replicasRefuseDetail, "if your vaults are behind, see to them; otherwise call the office"},
+	{wire.DrawIsUnfetched, false, "no vault is fetching the audit's draw", "check that the vaults run, have the current accord, and reach the taps"},
+	{wire.LinkHasNotBegun, false, "its link's first epoch has not begun", "wait; meanwhile its /health keeps a balancer away"},
+	{wire.LaneIsDenied, true, "the replicas give it no lane", "call the office; the tap's /readyz has their reason"},
+	{wire.ModelsAreBarred, true, "the checkers cannot replay its models", checkersAdvice},
+	{wire.RelayFails, true, "it has long been unable to pass openings to the replicas", "call the office about the replicas' room and network"},
+	{wire.SealIsMissing, true, unsealedDetail, "call the office: the replicas cannot seal, or are lying, or are on old disks"},
+	{wire.HistoryIsLost, true, "the replicas have lost part of their history", "call the office; " + lossAdvice},
 }
 
 // explainRefusal rewrites the line of a tap that is not ready with the tap's own reason.

@@ -71,6 +71,8 @@ var access = rpc.Access{
 
 	pb.Replica_Save_FullMethodName:  {wire.Tap, wire.Office, wire.Checker},
 	pb.Replica_Notes_FullMethodName: {wire.Office},
+
+	pb.Replica_Bulletin_FullMethodName: {wire.Tap, wire.Office},
 }
 
 // A service answers the calls in core/proto/replicapb/replica.proto, which documents them.
@@ -83,6 +85,7 @@ type service struct {
 	verdicts verdictCache
 	latest   atomic.Pointer[progress]      // the last that was computed
 	shown    atomic.Pointer[quorum.Status] // the last whose facts a majority is known to have saved
+	bulletin atomic.Pointer[pb.Data]       // see bulletin.go
 	upgraded atomic.Uint64                 // see [ledger.Upgraded]
 }
 

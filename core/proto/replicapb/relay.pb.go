@@ -21,6 +21,82 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TapReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refusing      string                 `protobuf:"bytes,1,opt,name=refusing,proto3" json:"refusing,omitempty"`                                                                                                   // a wire.Refusal, unless the tap is ready
+	Refusals      map[string]float64     `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`                       // its responses with status 429 or 503 since it started, by their code
+	LagSeconds    map[string]float64     `protobuf:"bytes,3,rep,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // by replica: the least of its longest waits in the last three reports
+	Awaited       []string               `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`                                                                                                     // the nodes for which the next seal waits
+	Bulletin      []byte                 `protobuf:"bytes,5,opt,name=bulletin,proto3" json:"bulletin,omitempty"`                                                                                                   // a wire.Bulletin, or nothing
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TapReport) Reset() {
+	*x = TapReport{}
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TapReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TapReport) ProtoMessage() {}
+
+func (x *TapReport) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TapReport.ProtoReflect.Descriptor instead.
+func (*TapReport) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *TapReport) GetRefusing() string {
+	if x != nil {
+		return x.Refusing
+	}
+	return ""
+}
+
+func (x *TapReport) GetRefusals() map[string]float64 {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *TapReport) GetLagSeconds() map[string]float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return nil
+}
+
+func (x *TapReport) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *TapReport) GetBulletin() []byte {
+	if x != nil {
+		return x.Bulletin
+	}
+	return nil
+}
+
 type StoredLanes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []*StoredLane          `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"`
@@ -36,7 +112,7 @@ type StoredLanes struct {
 
 func (x *StoredLanes) Reset() {
 	*x = StoredLanes{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +124,7 @@ func (x *StoredLanes) String() string {
 func (*StoredLanes) ProtoMessage() {}
 
 func (x *StoredLanes) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +137,7 @@ func (x *StoredLanes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLanes.ProtoReflect.Descriptor instead.
 func (*StoredLanes) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *StoredLanes) GetLanes() []*StoredLane {
@@ -124,7 +200,7 @@ type StoredLane struct {
 
 func (x *StoredLane) Reset() {
 	*x = StoredLane{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -136,7 +212,7 @@ func (x *StoredLane) String() string {
 func (*StoredLane) ProtoMessage() {}
 
 func (x *StoredLane) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -149,7 +225,7 @@ func (x *StoredLane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLane.ProtoReflect.Descriptor instead.
 func (*StoredLane) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredLane) GetNumber() uint64 {
@@ -185,7 +261,7 @@ type RevealedRequest struct {
 
 func (x *RevealedRequest) Reset() {
 	*x = RevealedRequest{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +273,7 @@ func (x *RevealedRequest) String() string {
 func (*RevealedRequest) ProtoMessage() {}
 
 func (x *RevealedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +286,7 @@ func (x *RevealedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealedRequest.ProtoReflect.Descriptor instead.
 func (*RevealedRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{2}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RevealedRequest) GetEpochs() []uint64 {
@@ -238,7 +314,7 @@ type RevealedReply struct {
 
 func (x *RevealedReply) Reset() {
 	*x = RevealedReply{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +326,7 @@ func (x *RevealedReply) String() string {
 func (*RevealedReply) ProtoMessage() {}
 
 func (x *RevealedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +339,7 @@ func (x *RevealedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealedReply.ProtoReflect.Descriptor instead.
 func (*RevealedReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{3}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevealedReply) GetSettled() uint64 {
@@ -289,7 +365,7 @@ type JudgedRequest struct {
 
 func (x *JudgedRequest) Reset() {
 	*x = JudgedRequest{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +377,7 @@ func (x *JudgedRequest) String() string {
 func (*JudgedRequest) ProtoMessage() {}
 
 func (x *JudgedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +390,7 @@ func (x *JudgedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgedRequest.ProtoReflect.Descriptor instead.
 func (*JudgedRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{4}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JudgedRequest) GetEpochs() []uint64 {
@@ -334,7 +410,7 @@ type JudgedReply struct {
 
 func (x *JudgedReply) Reset() {
 	*x = JudgedReply{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +422,7 @@ func (x *JudgedReply) String() string {
 func (*JudgedReply) ProtoMessage() {}
 
 func (x *JudgedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +435,7 @@ func (x *JudgedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgedReply.ProtoReflect.Descriptor instead.
 func (*JudgedReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{5}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JudgedReply) GetVerdicts() map[uint64][]byte {
@@ -388,7 +464,7 @@ type SettledSeal struct {
 
 func (x *SettledSeal) Reset() {
 	*x = SettledSeal{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +476,7 @@ func (x *SettledSeal) String() string {
 func (*SettledSeal) ProtoMessage() {}
 
 func (x *SettledSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +489,7 @@ func (x *SettledSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledSeal.ProtoReflect.Descriptor instead.
 func (*SettledSeal) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{6}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SettledSeal) GetEpoch() uint64 {
@@ -454,7 +530,7 @@ type Openings struct {
 
 func (x *Openings) Reset() {
 	*x = Openings{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +542,7 @@ func (x *Openings) String() string {
 func (*Openings) ProtoMessage() {}
 
 func (x *Openings) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +555,7 @@ func (x *Openings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Openings.ProtoReflect.Descriptor instead.
 func (*Openings) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{7}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Openings) GetEpoch() uint64 {
@@ -505,7 +581,7 @@ type EncryptedOpenings struct {
 
 func (x *EncryptedOpenings) Reset() {
 	*x = EncryptedOpenings{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +593,7 @@ func (x *EncryptedOpenings) String() string {
 func (*EncryptedOpenings) ProtoMessage() {}
 
 func (x *EncryptedOpenings) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +606,7 @@ func (x *EncryptedOpenings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncryptedOpenings.ProtoReflect.Descriptor instead.
 func (*EncryptedOpenings) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{8}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EncryptedOpenings) GetBlobs() map[uint32][]byte {
@@ -544,7 +620,20 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\x8c\x02\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\xec\x02\n" +
+	"\tTapReport\x12\x1a\n" +
+	"\brefusing\x18\x01 \x01(\tR\brefusing\x12D\n" +
+	"\brefusals\x18\x02 \x03(\v2(.tapseal.replica.TapReport.RefusalsEntryR\brefusals\x12K\n" +
+	"\vlag_seconds\x18\x03 \x03(\v2*.tapseal.replica.TapReport.LagSecondsEntryR\n" +
+	"lagSeconds\x12\x18\n" +
+	"\aawaited\x18\x04 \x03(\tR\aawaited\x12\x1a\n" +
+	"\bbulletin\x18\x05 \x01(\fR\bbulletin\x1a;\n" +
+	"\rRefusalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a=\n" +
+	"\x0fLagSecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8c\x02\n" +
 	"\vStoredLanes\x121\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\x124\n" +
 	"\aearlier\x18\x02 \x03(\v2\x1a.tapseal.replica.LastFrameR\aearlier\x12#\n" +
@@ -590,14 +679,15 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
 	"BlobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x012\xac\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x012\xea\x03\n" +
 	"\x05Relay\x12@\n" +
 	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x1c.tapseal.replica.SettledSeal\x12L\n" +
 	"\bRevealed\x12 .tapseal.replica.RevealedRequest\x1a\x1e.tapseal.replica.RevealedReply\x12E\n" +
 	"\x04Open\x12\x19.tapseal.replica.Openings\x1a\".tapseal.replica.EncryptedOpenings\x12E\n" +
 	"\aRestore\x12\".tapseal.replica.EncryptedOpenings\x1a\x16.tapseal.replica.Empty\x12F\n" +
 	"\x06Judged\x12\x1e.tapseal.replica.JudgedRequest\x1a\x1c.tapseal.replica.JudgedReply\x12=\n" +
-	"\x06Stored\x12\x15.tapseal.replica.Data\x1a\x1c.tapseal.replica.StoredLanesB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
+	"\x06Stored\x12\x15.tapseal.replica.Data\x1a\x1c.tapseal.replica.StoredLanes\x12<\n" +
+	"\x06Report\x12\x16.tapseal.replica.Empty\x1a\x1a.tapseal.replica.TapReportB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
 
 var (
 	file_core_proto_replicapb_relay_proto_rawDescOnce sync.Once
@@ -611,53 +701,60 @@ func file_core_proto_replicapb_relay_proto_rawDescGZIP() []byte {
 	return file_core_proto_replicapb_relay_proto_rawDescData
 }
 
-var file_core_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_core_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_core_proto_replicapb_relay_proto_goTypes = []any{
-	(*StoredLanes)(nil),       // 0: tapseal.replica.StoredLanes
-	(*StoredLane)(nil),        // 1: tapseal.replica.StoredLane
-	(*RevealedRequest)(nil),   // 2: tapseal.replica.RevealedRequest
-	(*RevealedReply)(nil),     // 3: tapseal.replica.RevealedReply
-	(*JudgedRequest)(nil),     // 4: tapseal.replica.JudgedRequest
-	(*JudgedReply)(nil),       // 5: tapseal.replica.JudgedReply
-	(*SettledSeal)(nil),       // 6: tapseal.replica.SettledSeal
-	(*Openings)(nil),          // 7: tapseal.replica.Openings
-	(*EncryptedOpenings)(nil), // 8: tapseal.replica.EncryptedOpenings
-	nil,                       // 9: tapseal.replica.RevealedReply.RevealedEntry
-	nil,                       // 10: tapseal.replica.JudgedReply.VerdictsEntry
-	nil,                       // 11: tapseal.replica.EncryptedOpenings.BlobsEntry
-	(*LastFrame)(nil),         // 12: tapseal.replica.LastFrame
-	(*OpeningRequest)(nil),    // 13: tapseal.replica.OpeningRequest
-	(*Facts)(nil),             // 14: tapseal.replica.Facts
-	(*Epoch)(nil),             // 15: tapseal.replica.Epoch
-	(*Data)(nil),              // 16: tapseal.replica.Data
-	(*Empty)(nil),             // 17: tapseal.replica.Empty
+	(*TapReport)(nil),         // 0: tapseal.replica.TapReport
+	(*StoredLanes)(nil),       // 1: tapseal.replica.StoredLanes
+	(*StoredLane)(nil),        // 2: tapseal.replica.StoredLane
+	(*RevealedRequest)(nil),   // 3: tapseal.replica.RevealedRequest
+	(*RevealedReply)(nil),     // 4: tapseal.replica.RevealedReply
+	(*JudgedRequest)(nil),     // 5: tapseal.replica.JudgedRequest
+	(*JudgedReply)(nil),       // 6: tapseal.replica.JudgedReply
+	(*SettledSeal)(nil),       // 7: tapseal.replica.SettledSeal
+	(*Openings)(nil),          // 8: tapseal.replica.Openings
+	(*EncryptedOpenings)(nil), // 9: tapseal.replica.EncryptedOpenings
+	nil,                       // 10: tapseal.replica.TapReport.RefusalsEntry
+	nil,                       // 11: tapseal.replica.TapReport.LagSecondsEntry
+	nil,                       // 12: tapseal.replica.RevealedReply.RevealedEntry
+	nil,                       // 13: tapseal.replica.JudgedReply.VerdictsEntry
+	nil,                       // 14: tapseal.replica.EncryptedOpenings.BlobsEntry
+	(*LastFrame)(nil),         // 15: tapseal.replica.LastFrame
+	(*OpeningRequest)(nil),    // 16: tapseal.replica.OpeningRequest
+	(*Facts)(nil),             // 17: tapseal.replica.Facts
+	(*Epoch)(nil),             // 18: tapseal.replica.Epoch
+	(*Data)(nil),              // 19: tapseal.replica.Data
+	(*Empty)(nil),             // 20: tapseal.replica.Empty
 }
 var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
-	1,  // 0: tapseal.replica.StoredLanes.lanes:type_name -> tapseal.replica.StoredLane
-	12, // 1: tapseal.replica.StoredLanes.earlier:type_name -> tapseal.replica.LastFrame
-	9,  // 2: tapseal.replica.RevealedReply.revealed:type_name -> tapseal.replica.RevealedReply.RevealedEntry
-	10, // 3: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
-	13, // 4: tapseal.replica.JudgedReply.lost:type_name -> tapseal.replica.OpeningRequest
-	14, // 5: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
-	14, // 6: tapseal.replica.SettledSeal.unheld:type_name -> tapseal.replica.Facts
-	11, // 7: tapseal.replica.EncryptedOpenings.blobs:type_name -> tapseal.replica.EncryptedOpenings.BlobsEntry
-	15, // 8: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
-	2,  // 9: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
-	7,  // 10: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
-	8,  // 11: tapseal.replica.Relay.Restore:input_type -> tapseal.replica.EncryptedOpenings
-	4,  // 12: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
-	16, // 13: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Data
-	6,  // 14: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
-	3,  // 15: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
-	8,  // 16: tapseal.replica.Relay.Open:output_type -> tapseal.replica.EncryptedOpenings
-	17, // 17: tapseal.replica.Relay.Restore:output_type -> tapseal.replica.Empty
-	5,  // 18: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
-	0,  // 19: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 0: tapseal.replica.TapReport.refusals:type_name -> tapseal.replica.TapReport.RefusalsEntry
+	11, // 1: tapseal.replica.TapReport.lag_seconds:type_name -> tapseal.replica.TapReport.LagSecondsEntry
+	2,  // 2: tapseal.replica.StoredLanes.lanes:type_name -> tapseal.replica.StoredLane
+	15, // 3: tapseal.replica.StoredLanes.earlier:type_name -> tapseal.replica.LastFrame
+	12, // 4: tapseal.replica.RevealedReply.revealed:type_name -> tapseal.replica.RevealedReply.RevealedEntry
+	13, // 5: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
+	16, // 6: tapseal.replica.JudgedReply.lost:type_name -> tapseal.replica.OpeningRequest
+	17, // 7: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
+	17, // 8: tapseal.replica.SettledSeal.unheld:type_name -> tapseal.replica.Facts
+	14, // 9: tapseal.replica.EncryptedOpenings.blobs:type_name -> tapseal.replica.EncryptedOpenings.BlobsEntry
+	18, // 10: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
+	3,  // 11: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
+	8,  // 12: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
+	9,  // 13: tapseal.replica.Relay.Restore:input_type -> tapseal.replica.EncryptedOpenings
+	5,  // 14: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
+	19, // 15: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Data
+	20, // 16: tapseal.replica.Relay.Report:input_type -> tapseal.replica.Empty
+	7,  // 17: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
+	4,  // 18: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
+	9,  // 19: tapseal.replica.Relay.Open:output_type -> tapseal.replica.EncryptedOpenings
+	20, // 20: tapseal.replica.Relay.Restore:output_type -> tapseal.replica.Empty
+	6,  // 21: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
+	1,  // 22: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
+	0,  // 23: tapseal.replica.Relay.Report:output_type -> tapseal.replica.TapReport
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_relay_proto_init() }
@@ -672,7 +769,7 @@ func file_core_proto_replicapb_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_relay_proto_rawDesc), len(file_core_proto_replicapb_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Relay_Restore_FullMethodName  = "/tapseal.replica.Relay/Restore"
 	Relay_Judged_FullMethodName   = "/tapseal.replica.Relay/Judged"
 	Relay_Stored_FullMethodName   = "/tapseal.replica.Relay/Stored"
+	Relay_Report_FullMethodName   = "/tapseal.replica.Relay/Report"
 )
 
 // RelayClient is the client API for Relay service.
@@ -49,6 +50,8 @@ type RelayClient interface {
 	// Stored returns what gateways have said of where the frames of this tap's unsettled lanes are stored.
 	// The vault sends its wire.Reminder. The call may be held while it knows the answer: see rpc.Knowing.
 	Stored(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StoredLanes, error)
+	// Report returns the tap's latest report. Gateways may call it too.
+	Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TapReport, error)
 }
 
 type relayClient struct {
@@ -119,6 +122,16 @@ func (c *relayClient) Stored(ctx context.Context, in *Data, opts ...grpc.CallOpt
 	return out, nil
 }
 
+func (c *relayClient) Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TapReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TapReport)
+	err := c.cc.Invoke(ctx, Relay_Report_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RelayServer is the server API for Relay service.
 // All implementations must embed UnimplementedRelayServer
 // for forward compatibility.
@@ -141,6 +154,8 @@ type RelayServer interface {
 	// Stored returns what gateways have said of where the frames of this tap's unsettled lanes are stored.
 	// The vault sends its wire.Reminder. The call may be held while it knows the answer: see rpc.Knowing.
 	Stored(context.Context, *Data) (*StoredLanes, error)
+	// Report returns the tap's latest report. Gateways may call it too.
+	Report(context.Context, *Empty) (*TapReport, error)
 	mustEmbedUnimplementedRelayServer()
 }
 
@@ -168,6 +183,9 @@ func (UnimplementedRelayServer) Judged(context.Context, *JudgedRequest) (*Judged
 }
 func (UnimplementedRelayServer) Stored(context.Context, *Data) (*StoredLanes, error) {
 	return nil, status.Error(codes.Unimplemented, "method Stored not implemented")
+}
+func (UnimplementedRelayServer) Report(context.Context, *Empty) (*TapReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
 }
 func (UnimplementedRelayServer) mustEmbedUnimplementedRelayServer() {}
 func (UnimplementedRelayServer) testEmbeddedByValue()               {}
@@ -298,6 +316,24 @@ func _Relay_Stored_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Relay_Report_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RelayServer).Report(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Relay_Report_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RelayServer).Report(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Relay_ServiceDesc is the grpc.ServiceDesc for Relay service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -328,6 +364,10 @@ var Relay_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Stored",
 			Handler:    _Relay_Stored_Handler,
+		},
+		{
+			MethodName: "Report",
+			Handler:    _Relay_Report_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

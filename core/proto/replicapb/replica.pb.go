@@ -2434,7 +2434,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x01 \x01(\x04R\n" +
 	"amendments\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash2\xce\x10\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash2\x88\x11\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x125\n" +
@@ -2466,7 +2466,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
 	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x129\n" +
 	"\x06Orders\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
-	"\x04Book\x12\x18.tapseal.replica.Booking\x1a\x17.tapseal.replica.Booked\x129\n" +
+	"\x04Book\x12\x18.tapseal.replica.Booking\x1a\x17.tapseal.replica.Booked\x128\n" +
+	"\bBulletin\x12\x15.tapseal.replica.Data\x1a\x15.tapseal.replica.Data\x129\n" +
 	"\x06Roster\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
@@ -2568,47 +2569,49 @@ var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
 	29, // 41: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
 	17, // 42: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
 	15, // 43: tapseal.replica.Replica.Book:input_type -> tapseal.replica.Booking
-	17, // 44: tapseal.replica.Replica.Roster:input_type -> tapseal.replica.Cursor
-	17, // 45: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	17, // 46: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	3,  // 47: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
-	3,  // 48: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
-	19, // 49: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	22, // 50: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	18, // 51: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
-	18, // 52: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	25, // 53: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	25, // 54: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	18, // 55: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	14, // 56: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
-	18, // 57: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 58: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 59: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	3,  // 60: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	27, // 61: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
-	3,  // 62: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
-	3,  // 63: tapseal.replica.Replica.Lease:output_type -> tapseal.replica.Data
-	7,  // 64: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
-	18, // 65: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	28, // 66: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	18, // 67: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 68: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	18, // 69: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	18, // 70: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
-	18, // 71: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	18, // 72: tapseal.replica.Replica.Testify:output_type -> tapseal.replica.Facts
-	18, // 73: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	18, // 74: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	31, // 75: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	18, // 76: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
-	16, // 77: tapseal.replica.Replica.Book:output_type -> tapseal.replica.Booked
-	18, // 78: tapseal.replica.Replica.Roster:output_type -> tapseal.replica.Facts
-	18, // 79: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	18, // 80: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	18, // 81: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
-	18, // 82: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
-	49, // [49:83] is the sub-list for method output_type
-	15, // [15:49] is the sub-list for method input_type
+	3,  // 44: tapseal.replica.Replica.Bulletin:input_type -> tapseal.replica.Data
+	17, // 45: tapseal.replica.Replica.Roster:input_type -> tapseal.replica.Cursor
+	17, // 46: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	17, // 47: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	3,  // 48: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
+	3,  // 49: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
+	19, // 50: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	22, // 51: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	18, // 52: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
+	18, // 53: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	25, // 54: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	25, // 55: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	18, // 56: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	14, // 57: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
+	18, // 58: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 59: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 60: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 61: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	27, // 62: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
+	3,  // 63: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
+	3,  // 64: tapseal.replica.Replica.Lease:output_type -> tapseal.replica.Data
+	7,  // 65: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
+	18, // 66: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	28, // 67: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	18, // 68: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 69: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	18, // 70: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	18, // 71: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	18, // 72: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	18, // 73: tapseal.replica.Replica.Testify:output_type -> tapseal.replica.Facts
+	18, // 74: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	18, // 75: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	31, // 76: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	18, // 77: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
+	16, // 78: tapseal.replica.Replica.Book:output_type -> tapseal.replica.Booked
+	3,  // 79: tapseal.replica.Replica.Bulletin:output_type -> tapseal.replica.Data
+	18, // 80: tapseal.replica.Replica.Roster:output_type -> tapseal.replica.Facts
+	18, // 81: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	18, // 82: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	18, // 83: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	18, // 84: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	50, // [50:85] is the sub-list for method output_type
+	15, // [15:50] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name

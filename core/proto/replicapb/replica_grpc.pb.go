@@ -48,6 +48,7 @@ const (
 	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
 	Replica_Orders_FullMethodName       = "/tapseal.replica.Replica/Orders"
 	Replica_Book_FullMethodName         = "/tapseal.replica.Replica/Book"
+	Replica_Bulletin_FullMethodName     = "/tapseal.replica.Replica/Bulletin"
 	Replica_Roster_FullMethodName       = "/tapseal.replica.Replica/Roster"
 	Replica_Notes_FullMethodName        = "/tapseal.replica.Replica/Notes"
 	Replica_Saved_FullMethodName        = "/tapseal.replica.Replica/Saved"
@@ -131,6 +132,8 @@ type ReplicaClient interface {
 	// Orders returns each wire.Order that waits for a seal.
 	Orders(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	Book(ctx context.Context, in *Booking, opts ...grpc.CallOption) (*Booked, error)
+	// Bulletin takes an office's wire.Bulletin, or gives a tap the last that this replica took. It needs no quorum.
+	Bulletin(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Data, error)
 	// Roster returns the latest evidence.RosterNotice, if any.
 	Roster(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
@@ -469,6 +472,16 @@ func (c *replicaClient) Book(ctx context.Context, in *Booking, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *replicaClient) Bulletin(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Data, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Data)
+	err := c.cc.Invoke(ctx, Replica_Bulletin_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicaClient) Roster(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
@@ -595,6 +608,8 @@ type ReplicaServer interface {
 	// Orders returns each wire.Order that waits for a seal.
 	Orders(context.Context, *Cursor) (*Facts, error)
 	Book(context.Context, *Booking) (*Booked, error)
+	// Bulletin takes an office's wire.Bulletin, or gives a tap the last that this replica took. It needs no quorum.
+	Bulletin(context.Context, *Data) (*Data, error)
 	// Roster returns the latest evidence.RosterNotice, if any.
 	Roster(context.Context, *Cursor) (*Facts, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
@@ -702,6 +717,9 @@ func (UnimplementedReplicaServer) Orders(context.Context, *Cursor) (*Facts, erro
 }
 func (UnimplementedReplicaServer) Book(context.Context, *Booking) (*Booked, error) {
 	return nil, status.Error(codes.Unimplemented, "method Book not implemented")
+}
+func (UnimplementedReplicaServer) Bulletin(context.Context, *Data) (*Data, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bulletin not implemented")
 }
 func (UnimplementedReplicaServer) Roster(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Roster not implemented")
@@ -1240,6 +1258,24 @@ func _Replica_Book_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Bulletin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Data)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Bulletin(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Bulletin_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Bulletin(ctx, req.(*Data))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replica_Roster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
 	if err := dec(in); err != nil {
@@ -1440,6 +1476,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Book",
 			Handler:    _Replica_Book_Handler,
+		},
+		{
+			MethodName: "Bulletin",
+			Handler:    _Replica_Bulletin_Handler,
 		},
 		{
 			MethodName: "Roster",

@@ -10,6 +10,7 @@ type lag struct {
 	awaited      uint64 // the lane's size at that batch's end, or 0
 	since        time.Duration
 	last, lastAt time.Duration
+	peak         time.Duration // since TakePeakLags
 }
 
 // timeReplicas is called whenever batches may have been sent or acknowledged. The caller holds mu.
@@ -17,7 +18,7 @@ func (w *Writer) timeReplicas(now time.Duration) {
 	for i := range w.lags {
 		l, held := &w.lags[i], w.sender.replicas[i].held
 		if l.awaited > 0 && held >= l.awaited {
-			l.awaited = 0
+			l.awaited, l.peak = 0, max(l.peak, now-l.since)
 			if now-l.since > l.last || now-l.lastAt > lagMemory {
 				l.last, l.lastAt = now-l.since, now
 			}
@@ -30,13 +31,25 @@ func (w *Writer) timeReplicas(now time.Duration) {
 
 // Lags returns how long each replica lately took to acknowledge records, or has been taking, in the accord's order.
 func (w *Writer) Lags() []time.Duration {
+	return w.readLags(func(l *lag) time.Duration { return l.last })
+}
+
+// TakePeakLags is like Lags, with the longest since its last call.
+func (w *Writer) TakePeakLags() []time.Duration {
+	return w.readLags(func(l *lag) (peak time.Duration) { peak, l.peak = l.peak, 0; return peak })
+}
+
+func (w *Writer) readLags(ended func(*lag) time.Duration) []time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	lags := make([]time.Duration, len(w.lags))
-	for i, l := range w.lags {
-		lags[i] = l.last
+	for i := range w.lags {
+		l := &w.lags[i]
+		lags[i] = ended(l)
 		if l.awaited > 0 {
-			lags[i] = max(l.last, time.Since(w.start)-l.since)
+			lags[i] = max(lags[i], time.Since(w.start)-l.since)
+		} else if w.streams[i].conn == nil { // It had every record when it was lost.
+			lags[i] = max(lags[i], time.Since(w.start)-w.sender.replicas[i].answeredAt)
 		}
 	}
 	return lags

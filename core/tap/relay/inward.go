@@ -24,6 +24,7 @@ var access = rpc.Access{
 	pb.Replica_Amendments_FullMethodName: {wire.Gateway, wire.Vault, wire.Retired},
 	pb.Replica_Seal_FullMethodName:       {wire.Vault},
 	pb.Replica_Proofs_FullMethodName:     {wire.Vault},
+	pb.Relay_Report_FullMethodName:       {wire.Gateway, wire.Vault},
 	pb.Relay_Prunable_FullMethodName:     {wire.Vault},
 	pb.Relay_Revealed_FullMethodName:     {wire.Vault},
 	pb.Relay_Judged_FullMethodName:       {wire.Vault},
@@ -78,6 +79,10 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 		reply.Reminder = canon.Encode(s.Memory.Reminder().Code)
 	}
 	return reply, nil
+}
+
+func (s service) Report(context.Context, *pb.Empty) (*pb.TapReport, error) {
+	return s.Relay.Report.Load(), nil
 }
 
 func (s service) Amendments(_ context.Context, caller *pb.AccordVersion) (*pb.Facts, error) {

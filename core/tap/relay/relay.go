@@ -44,7 +44,8 @@ type Relay struct {
 	posted   atomic.Uint32         // the replica that last took openings, as in [quorum.Client.Preferred], with which the next epoch begins
 	room     atomic.Pointer[Room]
 	notes    notes
-	Memory   *quorum.Memory // the tap's, which its caller must run
+	Memory   *quorum.Memory               // the tap's, which its caller must run
+	Report   atomic.Pointer[pb.TapReport] // which its caller keeps up to date
 
 	mu       sync.Mutex
 	changed  sleep.Signal     // given whenever the fields below may have changed

@@ -165,7 +165,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		return c.snapshot.Load().latestAccount(self.Accord()).Unproved
 	})
 	c.mayLackAmendments.Store(true)
-	background := []func(context.Context){c.catchUp, c.watch, c.fillLog, c.watchReplicas, c.notes.Run}
+	background := []func(context.Context){c.catchUp, c.watch, c.fillLog, c.watchReplicas, c.notes.Run, c.postBulletins}
 	if o.Webhook != "" {
 		hook, err := newWebhook(c)
 		if err != nil {

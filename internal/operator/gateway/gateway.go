@@ -26,6 +26,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/operator/reports"
 	"github.com/tapseal/tapseal/internal/operator/requestlog"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/proto/fleetpb"
@@ -120,6 +121,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 		func() float64 { return float64(g.retaining()) })
 
 	go g.flushRounds(serving)
+	go reports.Export(serving, self)
 
 	defer context.AfterFunc(ctx, func() { g.drain(context.Cause(ctx)); stop() })()
 	srv := self.RPC.Server(rpc.Access{

@@ -26,6 +26,8 @@ const (
 
 	// objective is the most that the audit should add to 99 requests in 100.
 	objective = 25 * time.Millisecond
+	// A stream that waits longer than queued for its first output has been in an engine's queue.
+	queued = 10 * time.Second
 )
 
 // Options say where the lines go.
@@ -43,7 +45,7 @@ type Log struct {
 	added, firstOutput func(time.Duration)
 	outcomes           [wire.Worked]atomic.Int64
 	delayed            [Stages]atomic.Int64
-	dropped            atomic.Int64
+	queued, dropped    atomic.Int64
 
 	due     chan struct{}
 	mu      sync.Mutex
@@ -68,6 +70,7 @@ func Open(self *node.Self, o Options, lateVaults func(limit time.Duration) []str
 				"Requests to which the audit added over 25 ms, by their slowest stage.", monitor.Of(l.delayed[stage].Load))
 		}
 	}
+	self.Counter("gateway_queued_total", "Streams that waited over 10 s for an engine's first output.", monitor.Of(l.queued.Load))
 	self.Counter("gateway_log_dropped_total", "Lines that the request log was too slow or too full for.", monitor.Of(l.dropped.Load))
 
 	ctx, stop := context.WithCancel(context.Background())
@@ -124,6 +127,9 @@ func (l *Log) count(r *request, scheduled bool) {
 	}
 	if r.streamed {
 		l.firstOutput(r.stages[Engine])
+	}
+	if r.streamed && r.stages[Engine] > queued {
+		l.queued.Add(1)
 	}
 }
 
