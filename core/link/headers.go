@@ -13,8 +13,8 @@ var HeaderNames = [...]string{
 	"Traceparent", "Tracestate", "X-Client-Request-Id", "Idempotency-Key",
 }
 
-// Authorization and XAPIKey are the indexes of those headers.
-const Authorization, XAPIKey = 0, 2
+// Authorization, XAPIKey and Traceparent are the indexes of those headers.
+const Authorization, XAPIKey, Traceparent = 0, 2, 5
 
 // Headers holds the value of each of [HeaderNames], or "". The server's limit on a request's headers bounds their size.
 type Headers [len(HeaderNames)]string

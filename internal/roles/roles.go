@@ -36,6 +36,7 @@ type Flags struct {
 	ProxyProtocolFrom []api.Network `placeholder:"ADDRESS" help:"Tap: the addresses or ranges of balancers that send the PROXY protocol."`
 	ForwardedForFrom  []api.Network `placeholder:"ADDRESS" help:"Tap: the addresses or ranges of balancers that end TLS and add X-Forwarded-For."`
 	RequestLog        string        `default:"requests.log" placeholder:"FILE" help:"Gateway: where to write a line for each request, or \"off\" (default: requests.log, in the data folder)."`
+	OTLP              string        `name:"otlp" placeholder:"URL" help:"Gateway: also send each request's spans to this OpenTelemetry collector, over HTTP."`
 	Capacity          int64         `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
 	Token             string        `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password (default: made in DATA/console-token)."`
 	ProxyToken        string        `env:"TAPSEAL_PROXY_TOKEN" help:"Office: the token of a proxy that signs people in, and says who they are."`
@@ -156,6 +157,7 @@ func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) err
 	idler := gateway.NewIdler(watching, self, workers)
 	engines := gateway.Engines{Requests: engine, Lacks: engine.Lacks, Starting: engine.Starting, Seeds: idler}
 	engines.SeedsFail, engines.Fleet = idler.Fails, engine.Service()
+	engines.Log.Collector = f.OTLP
 	if filepath.IsAbs(f.RequestLog) {
 		engines.Log.File = f.RequestLog
 	} else if f.RequestLog != "" && f.RequestLog != "off" {

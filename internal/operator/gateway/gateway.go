@@ -109,7 +109,10 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	remembering.Go(func() { client.Remember(serving) })
 	g := &gateway{self: self, engines: engines, capacity: uint32(capacity), retention: client, started: time.Now()}
 	g.line.crowded, g.framesDue = engines.Crowded, make(chan struct{}, 1)
-	log, finishLog := requestlog.Open(self, engines.Log, client.Late)
+	log, finishLog, err := requestlog.Open(self, engines.Log, client.Late)
+	if err != nil {
+		return err
+	}
 	defer finishLog()
 	g.log = log
 	g.observeEncoded = self.Stage("gateway_encode", "From flushing a frame to sending its shards and hashing its pieces.")

@@ -2,6 +2,7 @@ package requestlog
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -75,6 +76,10 @@ func (c *Conn) Arrived(started []*link.Exchange, times []byte) {
 		r := requests.Get().(*request)
 		*r = request{salt: x.TextSalt, tenant: tenant.Of(&x.Headers), streamed: x.Stream, arrived: now}
 		r.tap, r.model = c.tap, x.Model
+		if c.log.spans != nil {
+			parent := x.Headers[link.Traceparent]
+			r.parent = strings.Clone(parent[:min(len(parent), parentSize)])
+		}
 		c.open[x.Number] = r
 	}
 	if len(times) == 0 || canon.Decode(times, c.times.Code) != nil {

@@ -58,10 +58,11 @@ type Line struct {
 	Ms               map[string]float64 `json:"ms"` // by stage, and "total"
 }
 
-// A request is what the log knows of one exchange. It has no text, and no value that a client chose.
+// A request is what the log knows of one exchange. It has no text.
 type request struct {
 	salt     wire.Salt
 	tenant   tenant.ID
+	parent   string // the client's header "traceparent", if there are spans
 	streamed bool
 	route
 	usage  wire.Usage

@@ -1,6 +1,6 @@
 // Package requestlog tells the operator what happened to each request at a gateway. A [Conn] (conn.go) joins the gateway's
 // own times to those that the tap tells it. Each request that has ended is counted in the metrics (log.go), and then becomes
-// a [Line] (line.go) in a file (file.go).
+// a [Line] (line.go) in a file (file.go), and perhaps spans (spans.go).
 //
 // No answer waits for any of that. If the file is slow or full, lines are dropped and counted.
 package requestlog
@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	sdk "go.opentelemetry.io/otel/sdk/trace"
 
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/node"
@@ -33,6 +35,9 @@ const (
 // Options say where the lines go.
 type Options struct {
 	File string // or "" for none
+	// Collector is the URL of an OpenTelemetry collector, or "" for no spans. It is off by default, since a span costs several
+	// times what a line does. Turn it on where clients trace their calls. See journal/request-log.md.
+	Collector string
 }
 
 // A Log is a gateway's request log. It is safe for concurrent use.
@@ -41,6 +46,7 @@ type Log struct {
 	began      time.Time
 	lateVaults func(limit time.Duration) []string
 	file       file
+	spans      *sdk.TracerProvider // or nil
 
 	added, firstOutput func(time.Duration)
 	outcomes           [wire.Worked]atomic.Int64
@@ -55,8 +61,13 @@ type Log struct {
 var requests = sync.Pool{New: func() any { return new(request) }}
 
 // Open returns a log, and a function that writes what is left of it. lateVaults names the vaults that take longer than a limit.
-func Open(self *node.Self, o Options, lateVaults func(limit time.Duration) []string) (_ *Log, finish func()) {
+func Open(self *node.Self, o Options, lateVaults func(limit time.Duration) []string) (_ *Log, finish func(), err error) {
 	l := &Log{self: self, lateVaults: lateVaults, file: file{path: o.File}, due: make(chan struct{}, 1)}
+	if o.Collector != "" {
+		if l.spans, err = newProvider(self, o.Collector); err != nil {
+			return nil, nil, err
+		}
+	}
 	l.began = time.Now().Add(-time.Second) // so that no time is 0
 	l.added = self.Histogram("gateway_added", "What the audit added to each request, but for a release schedule's wait.")
 	l.firstOutput = self.Histogram("gateway_first_output", "From giving an engine a streamed request to its first output.")
@@ -78,11 +89,16 @@ func Open(self *node.Self, o Options, lateVaults func(limit time.Duration) []str
 	go func() { l.write(ctx); close(stopped) }()
 	return l, func() {
 		stop()
+		last, cancel := context.WithTimeout(context.Background(), lastWrite)
+		defer cancel()
 		select {
 		case <-stopped:
-		case <-time.After(lastWrite):
+		case <-last.Done():
 		}
-	}
+		if l.spans != nil {
+			_ = l.spans.Shutdown(last)
+		}
+	}, nil
 }
 
 func endedBy(finish wire.FinishReason) string {
@@ -154,6 +170,9 @@ func (l *Log) write(ctx context.Context) {
 		for _, r := range taken {
 			if l.file.path != "" {
 				text = e.append(text, r)
+			}
+			if l.spans != nil {
+				e.span(l.spans.Tracer("tapseal"), r)
 			}
 			requests.Put(r)
 		}
