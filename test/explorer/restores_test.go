@@ -38,6 +38,13 @@ func exploreRestore(t *testing.T, seed uint64) {
 	for _, name := range old {
 		restores = append(restores, r.Backup(name))
 	}
+	if seed%2 == 0 { // The lost time then has lanes whose numbers a restored tap would use again.
+		restarting := &action{run: r, counter: &totals.faults}
+		over := restarting.begin(r.Names("tap"), "restart the taps")
+		r.Restart("tap")
+		time.Sleep(time.Second)
+		over()
+	}
 	time.Sleep(min(around(rng, 3*time.Second), 15*time.Second))
 
 	a, all := &action{run: r, counter: &totals.faults}, r.Names()
