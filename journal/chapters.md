@@ -121,3 +121,8 @@ What would work is a running state for each rule, over the epochs before the las
 - **The console reads backwards,** and a running state goes forwards.
 - **The register's keeper** reads its file whole, and a site that has left is judged from all its epochs.
 - **Five readers list epochs themselves:** the findings, the cases' items, the epochs' page, the breakdown's steps, and the report's annex.
+
+## Why the running state is still not built
+
+A second design on paper found that it would not bound the peak. The report's default period is the whole life, and its annex lists every epoch. An old period's pages would have to be read again, at 1.4 ms an epoch, which is 12 s for a month of five-minute epochs. They come at once today.
+So the annex and that default must change first. Until then a site of 16 links costs each reader 3.9 kB an epoch: 34 MB a year with hourly epochs, and 410 MB with five-minute ones. We estimate 1,500 changed lines, in about 15 rules that decide the standing.
