@@ -104,7 +104,12 @@ const checksumSize = 4
 
 // Encrypt returns the case's file.
 func (k *Case) Encrypt(s config.Secrets) []byte {
-	file := cipherOf(newestKey(s)).Seal(nil, nil, canon.Encode(k.code), nil)
+	size := len(k.Exchange.Prompt) + len(k.Answer.Text) + len(k.Answer.Metadata) + 5*len(k.Challenges) + 4<<10 // It can be large, so it is made in place.
+	for _, blob := range k.Posted {
+		size += len(blob)
+	}
+	data := canon.Append(make([]byte, 0, size), k.code)
+	file := cipherOf(newestKey(s)).Seal(data[:0], nil, data, nil)
 	return binary.BigEndian.AppendUint32(file, disk.Checksum(0, file))
 }
 

@@ -86,6 +86,8 @@ var ErrNoRoom = errors.New("too many samples await their verdicts")
 // KeepCopy is Keep for the file of a case that another vault is revealing. It evicts no other that awaits a verdict, of
 // which this may be the last copy.
 func (s *Store) KeepCopy(file []byte) error {
+	s.copying.Lock()
+	defer s.copying.Unlock()
 	k, _, err := Decrypt(s.secrets, file)
 	if err != nil {
 		return err

@@ -33,6 +33,7 @@ type Store struct {
 
 	loaded, upgraded atomic.Bool
 
+	copying sleep.Mutex // held while a copy is taken in, before writing, so that those that wait are not yet decrypted
 	writing sleep.Mutex // held while files change; it also keeps these syncs from crowding out those of the shards
 	made    bool        // whether the folder is known to be durable; guarded by writing
 
@@ -333,6 +334,9 @@ func (s *Store) find(epoch uint64, index uint32) (found string) {
 	}
 	return found
 }
+
+// NameOf returns the name of a challenge's case, or the zero Name if the store has none.
+func (s *Store) NameOf(epoch uint64, index uint32) Name { return nameOf(s.find(epoch, index)) }
 
 // File returns the encrypted case of a challenge, for [Decrypt], or nil if the store has none.
 func (s *Store) File(epoch uint64, index uint32) ([]byte, error) {

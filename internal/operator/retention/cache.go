@@ -91,12 +91,15 @@ func (c *Cache) add(s *decodedSegment) {
 // a segment can be read up to any block. The reader appends lastBlock wherever it stops.
 var lastBlock = []byte{1, 0, 0}
 
-// decompress returns the plaintext of a segment's blocks, in no more memory than it needs. It works on one segment at a
+// largestScratch is the size above which plaintext stays where it was decompressed, since a copy would cost more memory than it saves.
+const largestScratch = 12 << 20
+
+// decompress returns the plaintext of a segment's blocks, in little more memory than it needs. It works on one segment at a
 // time, so that a vault's openings take only one of its threads for their longest step.
 func (c *Cache) decompress(compressed []byte) (plain []byte, err error) {
 	c.decoding.Lock()
 	defer c.decoding.Unlock()
-	c.scratch = slices.Grow(c.scratch[:0], 3*len(compressed))
+	c.scratch = slices.Grow(c.scratch[:0], min(3*len(compressed), 3*len(compressed)/2+largestScratch))
 	if isZstd(compressed) {
 		if c.decoder == nil {
 			c.decoder = must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize)))
@@ -109,6 +112,10 @@ func (c *Cache) decompress(compressed []byte) (plain []byte, err error) {
 	}
 	if err != nil {
 		return nil, errMalformed
+	}
+	if len(c.scratch) > largestScratch {
+		plain, c.scratch = c.scratch, nil
+		return plain, nil
 	}
 	return slices.Clone(c.scratch), nil
 }

@@ -337,7 +337,9 @@ func (r *reader) readExchange(o *link.Opening, number, frame uint64) error {
 		o.Answer.Extend(&p.pieces)
 	}
 	o.Exchange = *x
-	o.Exchange.Prompt = bytes.Clone(x.Prompt) // so that other users' prompts can leave memory
+	if len(x.Prompt) <= largestScratch { // A larger one shares its segment with none.
+		o.Exchange.Prompt = bytes.Clone(x.Prompt) // so that other users' prompts can leave memory
+	}
 	return nil
 }
 

@@ -37,6 +37,8 @@ const (
 	mostUnreadable = 16
 	// leastCopyRate is the bytes a second below which the copying of a case is given up.
 	leastCopyRate = 256 << 10
+	// largeCase is the size above which cases are copied one at a time.
+	largeCase = 4 << 20
 )
 
 // copyTimeout returns how long a case of some size may take from one vault to another.
@@ -54,10 +56,19 @@ func homesOf(rings *shard.Rings, name drawn.Name) (keepers, others []string) {
 }
 
 // spread stores copies of a case on other vaults, so that with this vault's own there are as many as it has keepers.
-// Repair makes good any that fails.
-func (r *revealer) spread(ctx context.Context, k *drawn.Case) {
-	rings := r.rings.Of(r.self.Accord())
-	keepers, others := homesOf(rings, drawn.Name{Epoch: k.Epoch, Index: k.Challenges[0].Index})
+// Repair makes good any that fails. load returns the case's file, of about the given size, or nil if it is gone.
+//
+// A copy on its way takes several times its size in memory, at both ends. So a vault has only one large one under way.
+func (r *revealer) spread(ctx context.Context, name drawn.Name, size int, load func() []byte) {
+	if size > largeCase {
+		r.spreading.Lock()
+		defer r.spreading.Unlock()
+	}
+	file := load()
+	if file == nil {
+		return
+	}
+	keepers, others := homesOf(r.rings.Of(r.self.Accord()), name)
 	candidates := make(chan string, shard.Widest)
 	for _, name := range slices.Concat(keepers, others) {
 		if name != r.self.Name {
@@ -65,26 +76,32 @@ func (r *revealer) spread(ctx context.Context, k *drawn.Case) {
 		}
 	}
 	close(candidates)
-	file := k.Encrypt(r.self.Secrets)
 	var copying sync.WaitGroup
 	for range len(keepers) - 1 {
 		copying.Go(func() {
 			for name := range candidates {
 				err := r.copyTo(ctx, name, file)
 				if status.Code(err) == codes.InvalidArgument {
-					err = r.copyTo(ctx, name, underPresentKey(k, r.self.Secrets))
+					err = r.copyTo(ctx, name, underPresentKey(file, r.self.Secrets))
 				}
 				if err == nil {
 					return
 				}
 			}
 		})
+		if size > largeCase {
+			copying.Wait()
+		}
 	}
 	copying.Wait()
 }
 
 // underPresentKey returns a case's file for a vault that has yet to be restarted with a rotation's next key.
-func underPresentKey(k *drawn.Case, s config.Secrets) []byte {
+func underPresentKey(file []byte, s config.Secrets) []byte {
+	k, _, err := drawn.Decrypt(s, file)
+	if err != nil {
+		return file
+	}
 	return k.Encrypt(config.Secrets{Retention: s.Retention})
 }
 

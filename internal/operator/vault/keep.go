@@ -75,7 +75,11 @@ func (w *epochWork) keep(ctx context.Context, opened map[*task]*link.Opening) (k
 	joint, size := link.Join(byIndex), int64(blobSize(opened))
 	k.Exchange, k.Answer = joint.Exchange, joint.Answer
 	kept = w.inBackground(&w.unkept, size, func() error { return w.drawn.Keep(k) })
-	copied := w.inBackground(&w.uncopied, size, func() error { w.spread(context.WithoutCancel(ctx), k); return nil })
+	copied := w.inBackground(&w.uncopied, size, func() error {
+		name := drawn.Name{Epoch: k.Epoch, Index: k.Challenges[0].Index}
+		w.spread(context.WithoutCancel(ctx), name, int(size), func() []byte { return k.Encrypt(w.self.Secrets) })
+		return nil
+	})
 	waiting, cancel := context.WithTimeout(ctx, w.step/2)
 	defer cancel()
 	for _, write := range []<-chan struct{}{kept, copied} {
@@ -96,12 +100,13 @@ func (w *epochWork) keepPosted(ctx context.Context, postings []posting, encrypte
 					<-p.kept
 					return w.drawn.AddPosted(w.epoch, t.Index, blob)
 				})
-				w.inBackground(&w.uncopied, 2*int64(len(blob)), func() error {
+				size := 2 * len(blob)
+				w.inBackground(&w.uncopied, int64(min(size, largeCase)), func() error { // A larger one waits on disk.
 					<-added
-					file, _ := w.drawn.File(w.epoch, t.Index) // It may have matched already.
-					if k, _, unreadable := drawn.Decrypt(w.self.Secrets, file); unreadable == nil {
-						w.spread(context.WithoutCancel(ctx), k)
-					}
+					w.spread(context.WithoutCancel(ctx), w.drawn.NameOf(w.epoch, t.Index), size, func() []byte {
+						file, _ := w.drawn.File(w.epoch, t.Index) // It may have matched already.
+						return file
+					})
 					return nil
 				})
 			}

@@ -35,6 +35,10 @@ type epochWork struct {
 	undelivered atomic.Bool // openings are being handed in, or the last attempt at that has failed
 }
 
+// mayQueue is how many other vaults' openings a tap may take before this one's. Meanwhile the vault says that it is revealing, or
+// the others would each make the same large opening.
+const mayQueue = 8
+
 // A posting is a blob that is ready for a tap, with the challenges that it answers.
 type posting struct {
 	tasks   []*task
@@ -168,7 +172,9 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket) {
 		// A first attempt that fails in part is dropped whole, as its short timeout may be to blame. A retry keeps
 		// what it could open, so that a lost frame costs the operator only the samples that need that frame.
 		opened, err := w.read(w.newOpener(attempt), tasks, attempt > 0)
-		release := w.unposted.hold(ctx, w.epoch, blobSize(opened))
+		size := blobSize(opened)
+		release := w.unposted.hold(ctx, w.epoch, size)
+		w.stayActive(time.Now().Add(mayQueue * timeAtTap(size)))
 		endTurn()
 		kept := w.keep(ctx, opened)
 		w.join(ctx, opened, release, kept)

@@ -59,6 +59,7 @@ type revealer struct {
 	drawn        *drawn.Store // see keep.go
 	unkept       atomic.Int64 // bytes of cases that wait for it
 	uncopied     atomic.Int64 // likewise, of those that wait for other vaults
+	spreading    sleep.Mutex  // held while a large case is copied
 	silentSince  sync.Map     // from a vault's name to when it last left a copy unanswered
 	rings        shard.RingsCache
 	keepFailures rate.Sometimes
@@ -229,7 +230,7 @@ func (r *revealer) stayActive(until time.Time) {
 	}
 }
 
-// active reports whether a tap has lately taken an opening from this vault, or the vault has only just begun on a draw.
+// active reports whether a tap has lately taken an opening from this vault, or the vault has only just begun on a draw, or made a large opening.
 func (r *revealer) active() bool {
 	until := r.activeUntil.Load()
 	return until != nil && time.Now().Before(*until)

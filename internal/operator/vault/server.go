@@ -10,7 +10,6 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -101,9 +100,7 @@ func (s server) Drawn(_ context.Context, request *vaultpb.DrawnRequest) (*vaultp
 		return nil, errUnreadable
 	}
 	if request.WithoutNextKey {
-		if k, _, err := drawn.Decrypt(s.self.Secrets, file); err == nil {
-			file = underPresentKey(k, s.self.Secrets)
-		}
+		file = underPresentKey(file, s.self.Secrets)
 	}
 	return &vaultpb.DrawnReply{File: file}, nil
 }
