@@ -14,12 +14,35 @@ import (
 // honest message has.
 const maxFields = 1 << 20
 
+// largestPooled is the largest message that goes through gRPC's pool of buffers, which keeps some for each thread.
+const largestPooled = 12 << 20
+
+// A sparingCodec is the protobuf codec, except that the memory of a larger message is freed with it.
+type sparingCodec struct{ encoding.CodecV2 }
+
+var sparing = sparingCodec{encoding.GetCodecV2(proto.Name)}
+
+func (c sparingCodec) Marshal(v any) (mem.BufferSlice, error) {
+	if m, ok := v.(protobuf.Message); ok && protobuf.Size(m) > largestPooled {
+		data, err := protobuf.Marshal(m)
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	}
+	return c.CodecV2.Marshal(v)
+}
+
+func (c sparingCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	if data.Len() > largestPooled {
+		return unmarshal(data.Materialize(), v)
+	}
+	return c.CodecV2.Unmarshal(data, v)
+}
+
 // A boundedCodec is the protobuf codec, except that it counts a large message's fields before it decodes
 // them. An empty list element takes only two bytes on the wire, so one message full of them would
 // otherwise decode to gigabytes.
 type boundedCodec struct{ encoding.CodecV2 }
 
-var bounded = boundedCodec{encoding.GetCodecV2(proto.Name)}
+var bounded = boundedCodec{sparing}
 
 // Marshal encodes a message. A [meteredReply] encodes itself, so that it can count against a quota.
 func (c boundedCodec) Marshal(v any) (mem.BufferSlice, error) {
@@ -33,6 +56,9 @@ func (c boundedCodec) Marshal(v any) (mem.BufferSlice, error) {
 type Borrower func(encoded []byte) error
 
 func (c boundedCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	if data.Len() > largestPooled {
+		return sparing.Unmarshal(data, v)
+	}
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
 	return unmarshal(whole.ReadOnlyData(), v)

@@ -80,7 +80,7 @@ func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: never, Timeout: ackTimeout}),
 		grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow),
 		grpc.WithReadBufferSize(ioBuffer), grpc.WithWriteBufferSize(ioBuffer),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(e.maxMessage())),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(e.maxMessage()), grpc.ForceCodecV2(sparing)),
 		grpc.WithDisableRetry(), grpc.WithIdleTimeout(idleTimeout),
 	)...)
 	if err != nil {

@@ -303,7 +303,8 @@ func (w *epochWork) join(ctx context.Context, opened map[*task]*link.Opening, re
 		release()
 		return
 	}
-	w.ready <- posting{tasks: tasks, blob: canon.Encode(link.Join(byIndex).Code), release: release, kept: kept}
+	blob := canon.Append(make([]byte, 0, blobSize(opened)+1<<10), link.Join(byIndex).Code)
+	w.ready <- posting{tasks: tasks, blob: blob, release: release, kept: kept}
 }
 
 // intercept passes each opening to Options.Reveal, and returns the openings that come back unchanged. A replacement
