@@ -66,7 +66,7 @@ func TestChatsBesideTheLargestBodiesStayQuickAndMemoryBounded(t *testing.T) {
 	c.WantClean()
 	opened := 0.0
 	for _, n := range c.Nodes("vault") {
-		opened += c.Metric(n.Name, "tapseal_vault_openings_fetched_bytes_total")
+		opened += c.Metric(n.Name, "vault_openings_fetched_bytes_total")
 	}
 	if opened < 20<<20 {
 		t.Errorf("no large body was drawn: openings took %.0f bytes", opened)
