@@ -68,8 +68,8 @@ func TestChatsBesideTheLargestBodiesStayQuickAndMemoryBounded(t *testing.T) {
 	for _, n := range c.Nodes("vault") {
 		opened += c.Metric(n.Name, "vault_openings_fetched_bytes_total")
 	}
-	if opened < 20<<20 {
-		t.Errorf("no large body was drawn: openings took %.0f bytes", opened)
+	if opened < 20<<20 || opened > 2*12*24<<20 { // Each takes 24 MiB there.
+		t.Errorf("no large body was drawn, or they were opened again and again: that took %.0f bytes", opened)
 	}
 	peaks := map[string]int{}
 	for _, n := range c.Nodes() {

@@ -63,11 +63,6 @@ func TestTheLargestBodiesOfSeveralEpochsAreOpenedAndMatch(t *testing.T) {
 				}
 				c.WantClean()
 				c.WantSealed(answers...)
-				fetched := 0.0
-				for _, vault := range c.Names("vault") {
-					fetched += c.Metric(vault, "vault_openings_fetched_bytes_total") / (1 << 20)
-				}
-				t.Logf("openings fetched %.0f MiB", fetched)
 			})
 		})
 	}
