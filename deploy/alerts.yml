@@ -285,11 +285,10 @@ groups:
           summary: 'The audit has long added over 25 ms to {{ $value | printf "%.0f" }}% of requests; run tapseal trace'
           runbook: docs/operate/requests.md#alerts
       - alert: TapsealEnginesQueue
-        expr: sum(rate(tapseal_gateway_queued_total[1m])) / tapseal:ended:rate1m > 0.1
-        for: 15s
+        expr: sum(rate(tapseal_gateway_queued_total[1m])) / tapseal:ended:rate1m > 0.05 and sum(increase(tapseal_gateway_queued_total[1m])) > 5
         labels: {severity: page}
         annotations:
-          summary: "Over a tenth of requests wait 10 s for an engine's first token; run tapseal trace"
+          summary: "Over 5% of requests wait 10 s for an engine's first token; run tapseal trace"
           runbook: docs/operate/requests.md#alerts
       - alert: TapsealLinkNotServing
         expr: max by (tap) (tapseal_site_tap_ready) == 0
@@ -306,11 +305,20 @@ groups:
           summary: "Nothing is sealed until {{ $labels.node }} is back; tapseal status says whom to call"
           runbook: docs/operate/requests.md#alerts
       - alert: TapsealReplicaSlow
-        expr: min by (replica) (tapseal_site_replica_lag_seconds) > 0.25
+        expr: min by (replica) (tapseal_site_replica_lag_seconds) > 0.1
         for: 45s
         labels: {severity: ticket}
         annotations:
           summary: "Every tap keeps waiting for {{ $labels.replica }}, which is slow or down; call its party"
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealVerdictsStalled
+        expr: >-
+          min(min_over_time(tapseal_site_unjudged_epoch[50s])) > 0
+          and max(changes(tapseal_site_matched_challenges[50s]) + changes(tapseal_site_failed_challenges[50s])) == 0
+        for: 15s
+        labels: {severity: ticket}
+        annotations:
+          summary: "No sample has had a verdict for a minute, and the links will stop if that lasts; call the office"
           runbook: docs/operate/requests.md#alerts
       - alert: TapsealOwnChallengeFailed
         expr: count(tapseal_site_failed_challenges > min_over_time(tapseal_site_failed_challenges[1d])) > 0

@@ -254,6 +254,7 @@ func (s *server) poll() {
 			sleep.Precisely(rest)
 		case s.poller.Wait():
 			s.polled = time.Now()
+			s.noteWait(now)
 		default:
 			return
 		}

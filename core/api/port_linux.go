@@ -42,3 +42,13 @@ func closePort(l net.Listener) {
 		}
 	})
 }
+
+// sinceLastData returns how long ago the kernel last got bytes from the client, or 0 if it does not say.
+func (s *socket) sinceLastData() (age time.Duration) {
+	s.Control(func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			age = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return age
+}

@@ -2,6 +2,11 @@
 
 package api
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func closePort(l net.Listener) { l.Close() }
+
+func (*socket) sinceLastData() time.Duration { return 0 }

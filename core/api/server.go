@@ -106,7 +106,8 @@ type server struct {
 	Options
 	backend Backend
 	poller  nonblock.Poller
-	polled  time.Time // when the clients were last looked at, or known to be silent; owned by poll
+	polled  time.Time                 // when the clients were last looked at, or known to be silent; owned by poll
+	waited  atomic.Pointer[time.Time] // when poll last woke from a long wait, or nil; see times.go
 	readers crew
 	stalls  stallClock
 	began   time.Time

@@ -101,7 +101,7 @@ func (st *stream) stopUpload() {
 // aside. Its connection is still read, and it costs nothing more if its client leaves first.
 func (st *stream) start() {
 	c, s, body := st.conn, st.conn.server, st.body
-	st.body, st.arrived = nil, c.w.came
+	st.body, st.arrived = nil, c.arrival()
 	if len(body) <= largestStep && s.isOpen() {
 		call, e := s.start(st, body, st.reservation.fit)
 		st.started(call, e, len(body))

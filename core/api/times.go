@@ -8,6 +8,26 @@ type Watcher interface {
 	ResponseClosed(now time.Time, reader time.Duration)
 }
 
+// A process that wakes from a long wait cannot tell whether it was idle or was not run, so for a moment it asks the kernel
+// how long each request has been waiting. A busy server never waits so long.
+const longWait = 20 * time.Millisecond
+
+func (s *server) noteWait(began time.Time) {
+	if s.polled.Sub(began) > longWait {
+		s.waited.Store(new(s.polled))
+	}
+}
+
+// arrival returns when the bytes that are being read arrived, or the last of them.
+func (c *conn) arrival() time.Time {
+	if woke := c.server.waited.Load(); woke != nil && c.w.came.Sub(*woke) < longWait/4 {
+		if age := c.socket.sinceLastData(); age > longWait/2 && age > time.Since(c.w.came) { // The kernel's clock is coarse.
+			return time.Now().Add(-age)
+		}
+	}
+	return c.w.came
+}
+
 // tellWatcher is called once the call has ended. The caller holds the connection's lock.
 func (c *Call) tellWatcher() {
 	if c.Watcher == nil {

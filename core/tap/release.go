@@ -210,6 +210,7 @@ func (x *exchange) wantsReceipt(p *link.Piece) bool {
 func (x *exchange) fail() {
 	if !x.failed && !x.isSeed() {
 		x.failed = true
+		x.ending.failed.Store(true)
 		x.cancel(wire.Uncommitted)
 		x.response.Fail(openai.ErrUnavailable)
 		x.session.mu.Lock()

@@ -66,6 +66,7 @@ func (c *conn) noteCommit(m *commit) {
 // An ending has two halves: the exchange's record, and the end of its response. Either may come first, and the second tells it.
 type ending struct {
 	halves atomic.Int32
+	failed atomic.Bool // its client got an error, whatever its record says
 	link.Ending
 	to            *untoldTimes
 	ended, closed time.Time
@@ -97,6 +98,9 @@ func (e *ending) addHalf() {
 	if e.halves.Add(1) == 2 {
 		e.After = link.DelayOf(e.closed.Sub(e.ended))
 		e.Reader = min(e.After, link.DelayOf(e.reader))
+		if e.failed.Load() && e.Finish.Complete() {
+			e.Finish = wire.Uncommitted
+		}
 		e.to.add(e.Ending)
 	}
 }

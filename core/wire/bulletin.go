@@ -14,6 +14,7 @@ type Bulletin struct {
 
 	Match, Mismatch, Missed uint64 // verdicts, since the accord began
 	LastFailed              uint64 // the last epoch with a mismatch or a missed reveal, or 0
+	Unjudged                uint64 // the first epoch with a sample that is revealed and has no verdict, or 0
 	Findings                []FindingCount
 	Signed
 }
@@ -33,7 +34,7 @@ func (b *Bulletin) Verify(a *Accord) error { return a.CheckSigned(b) }
 
 func (b *Bulletin) Body(c *canon.Coder) {
 	canon.I64(c, &b.Time)
-	for _, n := range [...]*uint64{&b.Epoch, &b.Match, &b.Mismatch, &b.Missed, &b.LastFailed} {
+	for _, n := range [...]*uint64{&b.Epoch, &b.Match, &b.Mismatch, &b.Missed, &b.LastFailed, &b.Unjudged} {
 		c.U64(n)
 	}
 	canon.ListUpTo(c, 1<<14, &b.Findings, func(f *FindingCount, c *canon.Coder) {

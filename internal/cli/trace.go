@@ -163,11 +163,16 @@ func printSlowest(lines []requestlog.Line) error {
 			}
 		}
 	}
-	slices.SortFunc(lines, func(a, b requestlog.Line) int { return cmp.Compare(b.Ms[added], a.Ms[added]) })
 	slowest := lines[:1+(len(lines)-1)/100]
-	fmt.Printf("%d requests from %s to %s UTC. The audit added %.1f ms at the median, %.1f at p99, and %.1f to %s.\n\n",
-		len(lines), first.Format(time.DateTime), last.Format(time.TimeOnly),
-		lines[len(lines)/2].Ms[added], slowest[len(slowest)-1].Ms[added], lines[0].Ms[added], typed.Printable(lines[0].ID))
+	rankBy := func(key, what string) {
+		slices.SortFunc(lines, func(a, b requestlog.Line) int { return cmp.Compare(b.Ms[key], a.Ms[key]) })
+		fmt.Printf("%s %.1f ms at the median, %.1f at p99, and %.1f for %s.\n",
+			what, lines[len(lines)/2].Ms[key], slowest[len(slowest)-1].Ms[key], lines[0].Ms[key], typed.Printable(lines[0].ID))
+	}
+	fmt.Printf("%d requests came from %s to %s UTC.\n", len(lines), first.Format(time.DateTime), last.Format(time.TimeOnly))
+	rankBy(requestlog.Engine.String(), "The engines' first output took")
+	rankBy(added, "The audit added")
+	fmt.Println()
 	const header = "STAGE\tMEDIAN MS\tMEAN MS IN THE SLOWEST 1%\tMOST OF THAT AT"
 	return PrintRows(OutputFlags{}, allStages(), header, func(stage requestlog.Stage) string {
 		all, byPlace, sum, worst := make([]float64, len(lines)), map[string]float64{}, 0.0, ""

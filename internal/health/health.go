@@ -267,11 +267,8 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	if errors.Is(err, quorum.ErrHistoryLost) {
 		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
 	}
-	if outside == nil && progress.verdictsOverdue(self.Accord()) { // Other keys see each checker for themselves.
-		lines = append(lines, Line{"checkers", Behind, fmt.Sprintf("epoch %d has long been revealed, and still waits for verdicts", s.Frozen+1), checkersAdvice})
-	}
 	if outside == nil {
-		slow = append(slow, surveyReports(ctx, inside, lines)...)
+		slow = append(slow, surveyReports(ctx, inside, progress, lines)...)
 	}
 	if err == nil {
 		models = append(models, surveyOldProfiles(self.Accord(), s)...)

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -22,8 +23,8 @@ const (
 	failedAdvice = `find the server with "tapseal explain", and take it out of service; the office has each challenge's number`
 )
 
-// surveyReports gives the lines of slow replicas their state, and returns a line if challenges have lately failed.
-func surveyReports(ctx context.Context, inside *node.Self, lines []Line) []Line {
+// surveyReports gives the lines of slow replicas their state, and returns lines for verdicts that are late or have lately failed.
+func surveyReports(ctx context.Context, inside *node.Self, p progress, lines []Line) (more []Line) {
 	a := inside.Accord()
 	r := reports.Ask(ctx, inside, a.Directory().StayingNames(wire.Tap))
 	for _, tap := range slices.Sorted(maps.Keys(r.ByTap)) {
@@ -39,12 +40,16 @@ func surveyReports(ctx context.Context, inside *node.Self, lines []Line) []Line 
 			}
 		}
 	}
-	b := r.Bulletin
-	if b == nil || b.LastFailed == 0 || b.Epoch-b.LastFailed > uint64(failedFor/inside.Policy().Epoch.Duration) {
-		return nil
+	b := cmp.Or(r.Bulletin, new(wire.Bulletin))
+	const slack = 2                                                                                  // epochs, as in [progress.judge]
+	if p.verdictsOverdue(a) || b.Unjudged > p.Frozen && b.Unjudged+slack < min(b.Epoch, p.Settled) { // Other keys see each checker for themselves.
+		more = append(more, Line{"checkers", Behind, fmt.Sprintf("epoch %d has long been revealed, and still waits for verdicts", p.Frozen+1), checkersAdvice})
 	}
-	detail := fmt.Sprintf("%d mismatches and %d missed reveals so far, the last in epoch %d", b.Mismatch, b.Missed, b.LastFailed)
-	return []Line{{"verdicts", Failed, detail, failedAdvice}}
+	if b.LastFailed > 0 && b.Epoch-b.LastFailed <= uint64(failedFor/inside.Policy().Epoch.Duration) {
+		detail := fmt.Sprintf("%d mismatches and %d missed reveals so far, the last in epoch %d", b.Mismatch, b.Missed, b.LastFailed)
+		more = append(more, Line{"verdicts", Failed, detail, failedAdvice})
+	}
+	return more
 }
 
 // WhomToCall returns who can mend what a line of the operator's survey reports, or "" if nothing is wrong.
@@ -53,7 +58,7 @@ func WhomToCall(a *wire.Accord, l Line) string {
 	named, _ := strings.CutPrefix(l.Advice, "call ")
 	named, isAwaited := strings.CutSuffix(named, ": "+awaitedAdvice)
 	byAudit := l.Name == "ledger" || l.Advice == checkersAdvice
-	if i := slices.IndexFunc(refusals, func(r refusal) bool { return r.detail == l.Detail }); i >= 0 {
+	if i := slices.IndexFunc(refusals, func(r refusal) bool { return r.detail == l.Detail }); i >= 0 && refusals[i].cause != wire.ReplicasAreAway {
 		isNode, byAudit = false, refusals[i].byAudit
 	}
 	switch {

@@ -29,7 +29,7 @@ type refusal struct {
 
 var refusals = []refusal{
 	{wire.GatewaysAreAway, false, "no gateway is serving it", "check its gateways, their vaults and their engines"},
-	{wire.ReplicasAreAway, true, "no majority of the replicas answers it", "if other taps are ready, check this one's network; otherwise call the office about the replicas"},
+	{wire.ReplicasAreAway, true, "no majority of the replicas answers it", "if other taps are ready, its party must check its network; otherwise call the office about the replicas"},
 	{wire.ReplicasRefuse, true, replicasRefuseDetail, "if your vaults are behind, see to them; otherwise call the office"},
 	{wire.DrawIsUnfetched, false, "no vault is fetching the audit's draw", "check that the vaults run, have the current accord, and reach the taps"},
 	{wire.LinkHasNotBegun, false, "its link's first epoch has not begun", "wait; meanwhile its /health keeps a balancer away"},

@@ -22,14 +22,21 @@ const keyHeaders = 3
 type ID [sha256.Size]byte
 
 // Of returns the tenant of a request. Nobody has checked its credentials, so a client can be any number of tenants.
-func Of(h *link.Headers) ID {
-	b, some := make([]byte, 0, 512), false
-	for i, name := range &link.HeaderNames {
-		for _, credential := range &Credentials {
-			if name == credential {
-				b, some = append(binary.AppendUvarint(b, uint64(len(h[i]))), h[i]...), some || h[i] != ""
-			}
-		}
+func Of(h *link.Headers) ID { return hash(nil, h) }
+
+// A Tag stands for a tenant in a log. Without its secret, no guess of a key can be tested with it. It is zero if the ID is.
+type Tag [8]byte
+
+// TagOf is like [Of].
+func TagOf(secret *[16]byte, h *link.Headers) Tag {
+	id := hash(secret[:], h)
+	return Tag(id[:])
+}
+
+func hash(secret []byte, h *link.Headers) ID {
+	b, some := append(make([]byte, 0, 256), secret...), false
+	for _, value := range h[:len(Credentials)] { // They are the first of [link.HeaderNames].
+		b, some = append(binary.AppendUvarint(b, uint64(len(value))), value...), some || value != ""
 	}
 	if !some {
 		return ID{}

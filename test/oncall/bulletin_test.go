@@ -42,7 +42,7 @@ func TestTheOperatorLearnsOfItsMismatchesAndFindingsButNothingOfTheCheckers(t *t
 		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--cheat=other-model=0.5", "--cheat=lying-checker=1")
 		c.Chat(40)
 		c.Kill("tap-0")
-		time.Sleep(3 * time.Second)
+		time.Sleep(20 * time.Second)
 		c.Restart("tap-0")
 		c.WaitReady("tap-0")
 		c.Settle()
@@ -58,7 +58,9 @@ func TestTheOperatorLearnsOfItsMismatchesAndFindingsButNothingOfTheCheckers(t *t
 			t.Fatal("no checker has a finding")
 		}
 		if !slices.Contains(b.Findings, wire.FindingCount{Kind: "outage", Subject: "tap-0", Count: 1}) ||
-			slices.ContainsFunc(b.Findings, func(f wire.FindingCount) bool { return strings.HasPrefix(f.Subject, "checker") }) {
+			slices.ContainsFunc(b.Findings, func(f wire.FindingCount) bool {
+				return strings.HasPrefix(f.Subject, "checker") || f.Kind == "unexplained-gap"
+			}) {
 			t.Errorf("the bulletin's findings are %+v", b.Findings)
 		}
 		if got := c.Metric("gateway-0", "site_failed_challenges"); !(got > 0) {
@@ -119,7 +121,7 @@ func TestTheOperatorIsToldWhomToCall(t *testing.T) {
 		}
 		c.Post("tap-0", "{")
 		time.Sleep(settled)
-		if got := calls(t, c); len(got) != 1 || got["tap-0"] != partyOf("office-0") {
+		if got := calls(t, c); len(got) != 1 || got["tap-0"] != partyOf("tap-0") {
 			t.Errorf("with a tap cut off, the operator is told to call %v", got)
 		}
 		page := must(c.Monitor("gateway-0", "/metrics"))

@@ -95,9 +95,6 @@ func (s *site) ask(body string, meanwhile func(*http.Response)) (id string) {
 func (s *site) lines(gateway, id string) (lines []requestlog.Line) {
 	reply := must(logpb.NewRequestLogClient(s.As("vault-0").RPC.Dial(gateway)).Find(s.t.Context(), &logpb.Query{Id: id}))
 	for text := range bytes.Lines(reply.Text) {
-		if len(text) == 1 {
-			continue
-		}
 		decoder, line := json.NewDecoder(bytes.NewReader(text)), requestlog.Line{}
 		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(&line); err != nil {
@@ -221,6 +218,18 @@ func TestEveryRequestHasOneLineHoweverItEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWholeAnswerThatTheReplicasNeverTookIsLoggedAsUncommitted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := start(t, 0)
+		s.HangDisk("replica")
+		l := s.line("gateway-0", s.ask(bubble.Request("hello", 5, false), nil))
+		if l.Outcome != "uncommitted" || l.Ms["commit"] < 1000 || l.Ms["release"] > 20 {
+			t.Errorf("the line is %+v", l)
+		}
+		s.MendDisk("replica")
+	})
 }
 
 func TestAFullLogCostsOnlyItsLines(t *testing.T) {

@@ -54,7 +54,8 @@ for host in site taps world; do
 	ip address add 10.214.$n.1/24 dev $host
 	ip link set $host up
 	nsenter --net=/run/netns/$host sh -ec "ip link set lo up; ip link set eth0 up; ip address add 10.214.$n.2/24 dev eth0; ip route add default via 10.214.$n.1"
-done`
+done
+for rack in 3 4; do nsenter --net=/run/netns/site ip address add 10.214.1.$rack/24 dev eth0; done`
 
 	hosts = `
 10.214.1.2 gateway-0..1 vault-0..2 -- nsenter --net=/run/netns/site
@@ -93,25 +94,33 @@ func counted(t *testing.T, counter string) float64 {
 	return must(strconv.ParseFloat(regexp.MustCompile(`bytes (\d+)`).FindStringSubmatch(listing)[1], 64))
 }
 
-// The operator's host can reach only the taps. Serving, draws, reveals, an amendment and pruning must all work, and
-// honest nodes must not even try another way. Then the operator tries to leak, and no more may leave than before.
-func TestTheWholeAuditWorksBehindAFirewallAndNothingMoreLeaves(t *testing.T) {
+// startBehindFirewall also returns the ports at which the operator's nodes may call the taps.
+func startBehindFirewall(t *testing.T, hosts string, flags ...string) (c *harness.Cluster, ports []string) {
 	harness.NeedIsolation(t)
 	shell(t, network)
 	shell(t, firewall)
+	t.Cleanup(func() {
+		shell(t, "nft delete table inet wayout; for host in site taps world; do ip link delete $host; ip netns delete $host; done")
+	})
 	t.Setenv("TAPSEAL_CONSOLE_TOKEN", "a-token-for-a-private-network")
 	file := filepath.Join(t.TempDir(), "hosts")
 	if err := os.WriteFile(file, []byte(hosts), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	c := harness.Start(t, "--hosts="+file, "--policy=probe=1000h")
-	var ports []string
+	c = harness.Start(t, append(flags, "--hosts="+file)...)
 	for _, n := range c.As("office-0").Accord().Own().Nodes {
 		if _, port, _ := strings.Cut(n.Addr, ":"); n.Role == wire.Tap {
 			ports = append(ports, port)
 		}
 	}
 	shell(t, fmt.Sprintf("nft 'flush set inet wayout inner; add element inet wayout inner { %s }'", strings.Join(ports, ", ")))
+	return c, ports
+}
+
+// The operator's host can reach only the taps. Serving, draws, reveals, an amendment and pruning must all work, and
+// honest nodes must not even try another way. Then the operator tries to leak, and no more may leave than before.
+func TestTheWholeAuditWorksBehindAFirewallAndNothingMoreLeaves(t *testing.T) {
+	c, ports := startBehindFirewall(t, hosts, "--policy=probe=1000h")
 	operator := []string{"gateway-0", "gateway-1", "vault-0", "vault-1", "vault-2"}
 
 	// vault-2 is away while tap-1 dies for good and the accord is amended, and must catch up through tap-0.

@@ -10,6 +10,7 @@ import (
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -45,10 +46,17 @@ func bulletinOf(a *wire.Accord, r *recount.Reading, now time.Time) *wire.Bulleti
 		if v.Mismatch+v.Missed > 0 {
 			b.LastFailed = e.Epoch
 		}
+		if e.Reveals > v.Challenges-v.Pending() {
+			b.Unjudged = cmp.Or(b.Unjudged, e.Epoch)
+		}
 	}
 	counts, checkers := map[[2]string]uint64{}, a.Directory().NamesSince(wire.Checker, 0)
+	shows := func(f *evidence.Finding) bool {
+		epoch, _ := f.Date()
+		return !f.Undated() && epoch < b.Epoch && !slices.Contains(checkers, f.Subject)
+	}
 	for _, f := range r.Findings {
-		if epoch, _ := f.Date(); !f.Undated() && epoch < b.Epoch && !slices.Contains(checkers, f.Subject) {
+		if explained := f.Cause == evidence.TapSilent && f.SettledBy != nil && shows(f.SettledBy); shows(f) && !explained {
 			counts[[2]string{f.Kind(), f.Subject}]++
 		}
 	}

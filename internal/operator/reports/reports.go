@@ -3,6 +3,7 @@
 package reports
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -102,14 +103,20 @@ func (r *Reports) write(w io.Writer) {
 			add(1, "{tap=%q,node=%q}", tap, name)
 		}
 	}
-	failed, findings, made := math.NaN(), math.NaN(), int64(0)
-	if b := r.Bulletin; b != nil {
-		failed, findings, made = float64(b.Mismatch+b.Missed), 0, b.Time
-		for _, f := range b.Findings {
-			findings += float64(f.Count)
-		}
+	b, findings := cmp.Or(r.Bulletin, new(wire.Bulletin)), uint64(0)
+	for _, f := range b.Findings {
+		findings += f.Count
 	}
-	family("gauge", "failed_challenges", "Mismatches and missed reveals, by the office's bulletin.")(failed, "")
-	family("gauge", "findings", "Other findings, by the office's bulletin.")(findings, "")
-	family("gauge", "bulletin_timestamp_seconds", "When the office made that bulletin, or 0 if there is none.")(made, "")
+	told := func(name, help string, n uint64) {
+		value := float64(n)
+		if r.Bulletin == nil {
+			value = math.NaN()
+		}
+		family("gauge", name, help+", by the office's bulletin.")(value, "")
+	}
+	told("matched_challenges", "Samples that have matched", b.Match)
+	told("failed_challenges", "Mismatches and missed reveals", b.Mismatch+b.Missed)
+	told("findings", "Other findings", findings)
+	told("unjudged_epoch", "The first epoch with a revealed sample that has no verdict, or 0", b.Unjudged)
+	family("gauge", "bulletin_timestamp_seconds", "When the office made that bulletin, or 0 if there is none.")(b.Time, "")
 }

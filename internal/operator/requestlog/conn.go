@@ -44,6 +44,7 @@ type flush struct {
 	frame                    uint64        // the number of the first
 	roomAt, at, retained     time.Duration // since Log.began, or 0 before then
 	commit                   time.Duration
+	committed                bool
 	lateVaults, lateReplicas []string
 }
 
@@ -74,7 +75,7 @@ func (c *Conn) Arrived(started []*link.Exchange, times []byte) {
 			continue
 		}
 		r := requests.Get().(*request)
-		*r = request{salt: x.TextSalt, tenant: tenant.Of(&x.Headers), streamed: x.Stream, arrived: now}
+		*r = request{salt: x.TextSalt, tenant: tenant.TagOf(&c.log.tenantKey, &x.Headers), streamed: x.Stream, arrived: now}
 		r.tap, r.model = c.tap, x.Model
 		if c.log.spans != nil {
 			parent := x.Headers[link.Traceparent]
@@ -183,7 +184,7 @@ func (c *Conn) committed(m link.Commit) {
 		return
 	}
 	f := c.flushes[i]
-	f.commit, f.lateReplicas, c.flushes = m.Took.Duration(), nil, slices.Delete(c.flushes, 0, i)
+	f.commit, f.committed, f.lateReplicas, c.flushes = m.Took.Duration(), true, nil, slices.Delete(c.flushes, 0, i)
 	if m.Late != 0 {
 		for i, name := range c.log.self.Accord().Replicas() {
 			if m.Late>>i&1 == 1 {
@@ -227,6 +228,9 @@ func (c *Conn) end(r *request, e link.Ending, now time.Duration) {
 			r.meet(output{at: f.at, flush: f}, now)
 			break
 		}
+	}
+	if f := r.last.flush; f != nil && !f.committed && e.Finish == wire.Uncommitted { // The tap gave up waiting.
+		s[Commit], s[Release] = max(s[Commit], s[Release]), 0
 	}
 	s[Gateway] += r.started - r.arrived
 	r.first, r.last, c.ended = output{}, output{}, append(c.ended, r)

@@ -59,8 +59,17 @@ func (f *file) prepare() (err error) {
 		return err
 	}
 	f.opened, err = f.open.Stat()
-	f.torn = err == nil && f.opened.Size() > 0 // by a crash
+	f.torn = err == nil && f.opened.Size() > 0 && !endsLine(f.path, f.opened.Size())
 	return err
+}
+
+func endsLine(path string, size int64) bool {
+	var last [1]byte
+	if f, err := os.Open(path); err == nil {
+		_, _ = f.ReadAt(last[:], size-1)
+		f.Close()
+	}
+	return last[0] == '\n'
 }
 
 func (f *file) close() {

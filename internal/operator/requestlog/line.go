@@ -1,7 +1,6 @@
 package requestlog
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"strconv"
 	"time"
@@ -61,7 +60,7 @@ type Line struct {
 // A request is what the log knows of one exchange. It has no text.
 type request struct {
 	salt     wire.Salt
-	tenant   tenant.ID
+	tenant   tenant.Tag
 	parent   string // the client's header "traceparent", if there are spans
 	streamed bool
 	route
@@ -89,27 +88,28 @@ type route struct {
 type encoder struct {
 	gateway string
 	began   time.Time
-	key     [16]byte         // of tenants' hashes
 	routes  map[route][]byte // their members of a line
-}
 
-// tenantOf returns a hash that is the same at all the site's gateways, and with which no outsider can test a guess of a key.
-func (e *encoder) tenantOf(r *request) [8]byte {
-	var keyed [len(e.key) + len(r.tenant)]byte
-	copy(keyed[copy(keyed[:], e.key[:]):], r.tenant[:])
-	sum := sha256.Sum256(keyed[:])
-	return [8]byte(sum[:])
+	// Most lines have the same second and route as the one before.
+	second         int64
+	start, members []byte
+	route          route
 }
 
 // append appends a [Line]. The library for JSON would take ten times as long.
 func (e *encoder) append(b []byte, r *request) []byte {
 	id := openai.IDOf(r.salt)
-	b = e.began.Add(r.began).Truncate(time.Millisecond).UTC().AppendFormat(append(b, `{"time":"`...), time.RFC3339Nano)
-	b = append(append(append(b, `","id":"req_`...), id[:]...), '"')
-	b = append(b, e.membersOf(r.route)...)
-	if r.tenant != (tenant.ID{}) {
-		hash := e.tenantOf(r)
-		b = append(hex.AppendEncode(append(b, `,"tenant":"`...), hash[:]), '"')
+	ms := (e.began.UnixNano() + int64(r.began)) / 1e6
+	if ms/1000 != e.second {
+		e.second, e.start = ms/1000, time.UnixMilli(ms).UTC().AppendFormat(e.start[:0], `{"time":"2006-01-02T15:04:05.`)
+	}
+	if r.route != e.route {
+		e.route, e.members = r.route, e.membersOf(r.route)
+	}
+	b = append(append(b, e.start...), '0'+byte(ms/100%10), '0'+byte(ms/10%10), '0'+byte(ms%10))
+	b = append(append(append(append(b, `Z","id":"req_`...), id[:]...), '"'), e.members...)
+	if r.tenant != (tenant.Tag{}) {
+		b = append(hex.AppendEncode(append(b, `,"tenant":"`...), r.tenant[:]), '"')
 	}
 	b = append(append(b, `,"outcome":"`...), r.finish.String()...)
 	b = strconv.AppendUint(append(b, `","prompt_tokens":`...), uint64(r.usage.Prompt), 10)

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	writeEvery = 50 * time.Millisecond
+	writeEvery = 100 * time.Millisecond
 	maxWaiting = 1 << 16 // requests whose lines have yet to be written
 	lastWrite  = time.Second
 
@@ -45,6 +45,7 @@ type Log struct {
 	self       *node.Self
 	began      time.Time
 	lateVaults func(limit time.Duration) []string
+	tenantKey  [16]byte
 	file       file
 	spans      *sdk.TracerProvider // or nil
 
@@ -68,6 +69,8 @@ func Open(self *node.Self, o Options, lateVaults func(limit time.Duration) []str
 			return nil, nil, err
 		}
 	}
+	key := sha256.Sum256(append([]byte(wire.TagPrefix+"tenant-key\n"), self.Secrets.Retention[:]...))
+	l.tenantKey = [16]byte(key[:])         // the same at all the site's gateways
 	l.began = time.Now().Add(-time.Second) // so that no time is 0
 	l.added = self.Histogram("gateway_added", "What the audit added to each request, but for a release schedule's wait.")
 	l.firstOutput = self.Histogram("gateway_first_output", "From giving an engine a streamed request to its first output.")
@@ -152,8 +155,7 @@ func (l *Log) count(r *request, scheduled bool) {
 // write writes the lines until ctx ends, and then once more.
 func (l *Log) write(ctx context.Context) {
 	defer l.file.close()
-	key := sha256.Sum256(append([]byte(wire.TagPrefix+"tenant-key\n"), l.self.Secrets.Retention[:]...))
-	e := encoder{gateway: l.self.Name, began: l.began, key: [16]byte(key[:]), routes: map[route][]byte{}}
+	e := encoder{gateway: l.self.Name, began: l.began, routes: map[route][]byte{}}
 	var taken []*request
 	var text []byte
 	for failing, more := false, true; more; {

@@ -84,9 +84,8 @@ func (e *encoder) span(tracer trace.Tracer, r *request) {
 		attribute.Int("gen_ai.usage.input_tokens", int(r.usage.Prompt)), attribute.Int("gen_ai.usage.output_tokens", int(r.usage.Completion)),
 		attribute.StringSlice("tapseal.late_vaults", r.lateVaults), attribute.StringSlice("tapseal.late_replicas", r.lateReplicas),
 	)
-	if r.tenant != (tenant.ID{}) {
-		hash := e.tenantOf(r)
-		span.SetAttributes(attribute.String("tapseal.tenant", hex.EncodeToString(hash[:])))
+	if r.tenant != (tenant.Tag{}) {
+		span.SetAttributes(attribute.String("tapseal.tenant", hex.EncodeToString(r.tenant[:])))
 	}
 	if !r.finish.Complete() && r.finish.By() != wire.ByClient {
 		span.SetStatus(codes.Error, r.finish.String())
