@@ -49,18 +49,18 @@ type Call struct {
 	ended        atomic.Bool
 	waiting      atomic.Int64 // bytes in output.body
 	unread       atomic.Int64
-	EveryRelease bool // the answer is streamed, and gets a receipt with every release
-	Unsigned     bool // the answer is streamed, and no [wire.Connection] shows its client where it comes from
-	WantsCounts  bool // the answer is streamed, and each piece's Usage should have the counts so far
+	charged      atomic.Int64 // see memory.go
+	EveryRelease bool         // the answer is streamed, and gets a receipt with every release
+	Unsigned     bool         // the answer is streamed, and no [wire.Connection] shows its client where it comes from
+	WantsCounts  bool         // the answer is streamed, and each piece's Usage should have the counts so far
 	stream       bool
 	otherName    bool    // its Host is not [Options.Name]
 	output       output  // what the connection has not yet taken
 	memory       *[]byte // of output.body, if that is borrowed
 
 	// For memory.go.
-	server  *server
-	charged atomic.Int64
-	freed   bool
+	server *server
+	freed  bool
 
 	Request link.Request // owned by the backend: the server does not use it after Start
 	Shape   openai.Shape // of its task
@@ -120,6 +120,8 @@ func (c *Call) Write(p *Part) bool {
 	defer c.mu.Unlock()
 	if c.ended.Load() {
 		return false
+	} else if c.begun && !c.woken && !p.Last && c.to.frameAtOnce(p) {
+		return true
 	}
 	out := &c.output
 	if p.Given && len(out.body) == 0 && len(p.Comment)+len(p.Closing) == 0 {
@@ -159,6 +161,9 @@ func (c *Call) makeRoom(size int) {
 		c.memory = memory
 	}
 }
+
+// Prefetch brings what Write will use into the processor's cache, as [link.Transcript.Prefetch] does.
+func (c *Call) Prefetch() int { return int(c.to.number) + int(c.waiting.Load()+c.charged.Load()) }
 
 // Flush has what has been written sent.
 func (c *Call) Flush() { c.server.Writers.Flush() }

@@ -26,6 +26,7 @@ import (
 const (
 	maxStreams = 250      // at once, on a connection
 	maxWrite   = 64 << 10 // a write takes no more output once it has this much
+	maxFramed  = 30 << 10 // nor does [stream.frameAtOnce] add to one beyond this
 
 	// cancelRate is how many streams a client may cancel in a second, after a first maxStreams. Beyond that its connection
 	// is read more slowly. A cancelled stream frees its place at once, so maxStreams would not limit such a client's calls.
@@ -56,6 +57,7 @@ type http2Conn struct {
 	lastID   uint32         // the highest that the client has used
 	ready    []*stream      // those that may have something to send, in turn
 	out      []byte         // frames for the next write
+	memory   *[]byte        // of out, if that is borrowed
 	encoder  *hpack.Encoder // writes to block
 	block    bytes.Buffer
 	window   int64 // how much DATA may still be sent on the connection
@@ -365,6 +367,7 @@ func (c *http2Conn) send() {
 
 	w := c.w
 	c.out = append(w.wire[:0], c.out...)
+	giveBack(&c.memory)
 	visited, more := 0, false
 	for n := len(c.ready); visited < n && len(c.out) < maxWrite; visited++ {
 		st := c.ready[visited]

@@ -165,6 +165,28 @@ func (c *http2Conn) sendStream(st *stream) (caughtUp bool) {
 	return behind
 }
 
+// frameAtOnce adds a part in mid-stream to the connection's next write, unless that would mean any kind of waiting, and
+// reports whether it has. A token then passes through no buffer of its own, and the writer need not visit its stream.
+// The caller holds the call's lock, and not the connection's.
+func (st *stream) frameAtOnce(p *Part) bool {
+	c, n := st.conn.http2, int64(len(p.Body))
+	if c == nil || n == 0 || len(p.Comment)+len(p.Closing) > 0 || !c.mu.TryLock() {
+		return false
+	}
+	defer c.mu.Unlock()
+	if !st.begun || st.closed || c.held || len(c.ready) > 0 || n > min(maxFrame, c.window, c.initial+st.credit, int64(maxFramed-len(c.out))) {
+		return false
+	}
+	if c.out == nil {
+		c.memory = borrow(2 * maxFrame)
+		c.out = (*c.memory)[:0]
+	}
+	c.window, c.dataSent, st.credit = c.window-n, c.dataSent+n, st.credit-n
+	c.frame(http2.FrameData, 0, st.number, p.Body)
+	c.queueWrite(false)
+	return true
+}
+
 // awaitWindow gives the client some time to make room for all that is unsent.
 func (c *http2Conn) awaitWindow(st *stream) {
 	st.sent, st.connSent, c.blocked = 0, c.dataSent, time.Now()

@@ -275,7 +275,7 @@ func (c *conn) queueRead(since time.Time) {
 
 // queueWrite gets the connection a turn of writing, after the next [Writers.Flush]. Any goroutine may call it.
 func (c *conn) queueWrite(first bool) {
-	if !c.rung.Swap(true) {
+	if !c.rung.Load() && !c.rung.Swap(true) {
 		c.server.Writers.add(c, first, time.Time{})
 	}
 }

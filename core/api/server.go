@@ -317,7 +317,8 @@ func (s *server) start(st *stream, body []byte, fit func(int) bool) (*Call, *ope
 	} else if len(request.Prompt) > max(len(body), smallBody) && !fit(len(request.Prompt)) {
 		return nil, openai.ErrOverloaded
 	}
-	call := &Call{
+	call := &st.own
+	*call = Call{
 		Salt:         salt,
 		Arrived:      st.arrived,
 		Request:      request.Request,

@@ -14,10 +14,11 @@ import (
 // has been given up. Its connection's lock guards it.
 type stream struct {
 	conn   *conn
-	call   *Call // nil until it has started
-	begun  bool  // the response's headers have been sent
+	begun  bool // the response's headers have been sent
 	closed bool
-	flow   // for HTTP/2
+	flow         // for HTTP/2
+	own    Call  // is here so that a token finds both in one page of memory
+	call   *Call // points to own, once that has started
 
 	head
 	place       place

@@ -32,8 +32,8 @@ func (x *exchange) prefetchForRelease() (sum int) {
 	for i := 0; i < len(x.soFar.path); i += 2 {
 		sum += int(x.soFar.path[i][0])
 	}
-	if !x.isSeed() && x.response.PrefetchForSend() {
-		sum++
+	if !x.isSeed() {
+		sum += x.call.Prefetch() + x.response.PrefetchForSend()
 	}
 	return sum
 }

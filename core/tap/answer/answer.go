@@ -41,21 +41,21 @@ type Writer struct {
 	encoder      openai.Encoder // nil once the response has ended
 	stream       bool
 	everyRelease bool
-	embeds       bool // see [link.Embeds]
-	bound        bool // Bind has been called
-	begun        bool // some of a stream's events have been sent
-	keptAlive    bool // a keep-alive has been sent; as with begun, it is then too late for an error status
-	withheld     int  // bytes in parts that have been encoded, and not yet sent
-	backendHolds int  // see Hold
+	embeds       bool   // see [link.Embeds]
+	bound        bool   // Bind has been called
+	begun        bool   // some of a stream's events have been sent
+	keptAlive    bool   // a keep-alive has been sent; as with begun, it is then too late for an error status
+	context      uint32 // the model's, in tokens
+	withheld     int    // bytes in parts that have been encoded, and not yet sent
+	backendHolds int    // see Hold
 	meter        *meter
 	keeper       *openai.ResponsesEncoder // the encoder, if it is one that keeps the text
 	chat         *openai.ChatEncoder      // the encoder of a chat's stream, which stays small; only for Prefetch
 	progress
 	preamble wire.Hash
 
-	context     uint32 // the model's, in tokens
-	needsEvents bool   // some of its keep-alives must be events
-	keepAlives  uint8  // how many it has had, modulo 256
+	needsEvents bool  // some of its keep-alives must be events
+	keepAlives  uint8 // how many it has had, modulo 256
 
 	// Receipts, if it is set during the backend's Start, is asked for a receipt when a stream that lacks
 	// EveryRelease ends with an error.

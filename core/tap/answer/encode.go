@@ -97,7 +97,7 @@ func (w *Writer) Prefetch() int {
 }
 
 // PrefetchForSend is like Prefetch, for Send.
-func (w *Writer) PrefetchForSend() bool { return w.client.Ended() || w.everyRelease }
+func (w *Writer) PrefetchForSend() int { return int(w.context) }
 
 // Leaf returns the leaf of the receipt for a part, which Encode has just made.
 func (w *Writer) Leaf(part *Part, blind *wire.Hash) wire.Hash {
