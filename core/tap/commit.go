@@ -55,11 +55,12 @@ type commit struct {
 	leaves []wire.Leaf
 	tree   wire.Tree
 
-	arenas   [][]byte // the bytes of the parts, in one for each range of leaves
-	receipts wire.Tree
-	order    []int         // the piece of each of its leaves; handOver reuses it
-	basis    *releaseBasis // nil if it has no receipts
-	release  wire.Release  // signed; see signRelease
+	arenas       [][]byte // the bytes of the parts, in one for each range of leaves
+	receipts     wire.Tree
+	treeIsShared bool          // with streams that go on: see soFar
+	order        []int         // the piece of each of its leaves; handOver reuses it
+	basis        *releaseBasis // nil if it has no receipts
+	release      wire.Release  // signed; see signRelease
 }
 
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
@@ -83,6 +84,9 @@ func (m *commit) recycle() {
 	clear(m.pieces)
 	for i := range m.arenas {
 		m.arenas[i] = nonblock.Emptied(m.arenas[i])
+	}
+	if m.treeIsShared {
+		m.receipts = wire.Tree{}
 	}
 	*m = commit{
 		data: nonblock.Emptied(m.data), frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0],

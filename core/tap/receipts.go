@@ -21,7 +21,7 @@ func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 	m.order = m.order[:0]
 	for i, x := range m.exchanges {
 		if x.hasReceipts() && !m.pieces[i].repeated.withheld {
-			m.order = append(m.order, i)
+			m.order, m.treeIsShared = append(m.order, i), m.treeIsShared || x.streamed && m.frame.Pieces[i].Finish == wire.Open
 		}
 	}
 	if len(m.order) == 0 {
@@ -56,6 +56,7 @@ func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 		}
 	})
 	m.basis, basis.release = basis, wire.Release{Lane: s.id, Tag: s.tag, Pieces: uint32(len(m.order)), Root: m.receipts.Root()}
+	basis.tree = m.receipts
 	return basis.release.Nonce()
 }
 
@@ -68,21 +69,35 @@ func (x *exchange) hasReceipts() bool {
 type releaseBasis struct {
 	release wire.Release // unsigned, and with its index not masked
 	blind   wire.Hash
+	tree    wire.Tree // of the receipts
 }
 
 // soFar is what a receipt needs, for the text that a stream's client has got, in case it gets no more.
+//
+// To copy a path for every token would take a twentieth of a tap's time. So a stream shares its latest frame's tree, and takes
+// its own path only once it has stalled, since each of many stalled streams could otherwise keep another tree in memory.
 type soFar struct {
 	*releaseBasis
 	length uint64
 	leaf   uint32
-	path   []wire.Hash
+	path   *[]wire.Hash // nil until it has stalled
 }
 
-// cover makes f that of piece i, which does not end its answer. f shares no memory with m that will be reused.
+// cover makes f that of piece i, which does not end its answer.
 func (f *soFar) cover(m *commit, i int) {
 	p := &m.pieces[i]
-	*f = soFar{m.basis, p.part.Coverage.Length, p.leaf, m.receipts.AppendPath(f.path[:0], int(p.leaf))}
+	*f = soFar{m.basis, p.part.Coverage.Length, p.leaf, nil}
 }
+
+// unshare has f let go of its frame's tree.
+func (f *soFar) unshare() {
+	if f.releaseBasis != nil && f.path == nil {
+		f.path, f.releaseBasis = new(f.tree.AppendPath(nil, int(f.leaf))), &releaseBasis{release: f.release, blind: f.blind}
+	}
+}
+
+// Forget is for [answer.Receipts].
+func (x *exchange) Forget() { x.soFar = soFar{} }
 
 // receipts is the memory in which a commit's receipts are written, one after another.
 type receipts struct {
@@ -131,8 +146,9 @@ func (s *session) sign(r wire.Release) wire.Release {
 // ReceiptSoFar is for [answer.Receipts]. Its record is committed already, so it needs no replica.
 func (x *exchange) ReceiptSoFar() []byte {
 	s, f := x.session, &x.soFar
+	f.unshare()
 	r := wire.Receipt{
-		Release: s.sign(f.release), Vouchers: s.vouchers, Leaf: f.leaf, Path: f.path,
+		Release: s.sign(f.release), Vouchers: s.vouchers, Leaf: f.leaf, Path: *f.path,
 		Preamble: x.preamble, Coverage: wire.Coverage{Blind: f.blind, Length: f.length},
 	}
 	return r.Append(nil)

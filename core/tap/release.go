@@ -29,9 +29,6 @@ const (
 //
 //go:noinline
 func (x *exchange) prefetchForRelease() (sum int) {
-	for i := 0; i < len(x.soFar.path); i += 2 {
-		sum += int(x.soFar.path[i][0])
-	}
 	if !x.isSeed() {
 		sum += x.call.Prefetch() + x.response.PrefetchForSend()
 	}

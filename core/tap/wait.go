@@ -142,6 +142,9 @@ func attendToStalled(exchanges []*exchange) {
 			x.owed = false
 			x.response.SendInterim()
 		}
+		if x.streamed && x.releases == x.attended {
+			x.response.Locked(x.soFar.unshare)
+		}
 		x.keptAlive, x.attended = due, x.releases
 	}
 }

@@ -67,6 +67,8 @@ type Receipts interface {
 	// ReceiptSoFar returns a receipt for the text of the last Send that reported true. Any goroutine may call it,
 	// under the Writer's lock.
 	ReceiptSoFar() []byte
+	// Forget says, under that lock, that no more will be asked for.
+	Forget()
 }
 
 // New returns the writer of a call's response. Only the backend's Start may call it.
@@ -108,13 +110,13 @@ func (w *Writer) Init(call *api.Call) {
 // The last part must have one, as must all if EveryRelease is set. Any other may, which is sent as an interim
 // receipt if the answer is streamed.
 //
-// Send reports whether the client was still there to take the part. If so, and the answer goes on, it calls cover,
+// Send reports whether the client was still there to take the part. If so, and a stream goes on, it calls cover,
 // which must bring ReceiptSoFar up to date. Nothing can cut the call between the two. cover may be nil.
 func (w *Writer) Send(part *Part, p *link.Piece, receipt []byte, cover func()) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	sent := w.send(part, p, receipt)
-	if sent && p.Finish == wire.Open && cover != nil {
+	if sent && w.stream && p.Finish == wire.Open && cover != nil {
 		cover()
 	}
 	return sent
@@ -195,7 +197,19 @@ func (w *Writer) write(p *api.Part) bool {
 func (w *Writer) ended() bool { return w.encoder == nil || w.client.Ended() }
 
 // free lets go of all that the response holds, since the backend may keep the Writer for much longer. The caller holds w.mu.
-func (w *Writer) free() { w.encoder, w.keeper, w.deferred, w.vectors = nil, nil, nil, nil }
+func (w *Writer) free() {
+	w.encoder, w.keeper, w.deferred, w.vectors = nil, nil, nil, nil
+	if w.Receipts != nil {
+		w.Receipts.Forget()
+	}
+}
+
+// Locked calls f under the Writer's lock.
+func (w *Writer) Locked(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
 
 // comment sends and flushes what text returns, unless the response has ended or is not streamed.
 func (w *Writer) comment(text func() []byte) {

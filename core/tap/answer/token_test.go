@@ -83,4 +83,5 @@ func TestNothingThatIsOnlyEncodedReachesTheConnection(t *testing.T) {
 
 type soFar struct{}
 
+func (soFar) Forget()              {}
 func (soFar) ReceiptSoFar() []byte { return []byte("so-far") }

@@ -38,6 +38,7 @@ func To(c *api.Call) *answer.Writer { return c.Source.(*answer.Writer) }
 type SoFar string
 
 func (s SoFar) ReceiptSoFar() []byte { return []byte(s) }
+func (SoFar) Forget()                {}
 
 // Serve serves a backend until the test ends, and returns its address.
 func Serve(t testing.TB, b Backend, o api.Options) string {
