@@ -162,7 +162,7 @@ func (c *Call) makeRoom(size int) {
 	}
 }
 
-// Prefetch brings what Write will use into the processor's cache, as [link.Transcript.Prefetch] does.
+// Prefetch brings what Write will use into the processor's cache. In a tight loop, the misses overlap. The result means nothing.
 func (c *Call) Prefetch() int { return int(c.to.number) + int(c.waiting.Load()+c.charged.Load()) }
 
 // Flush has what has been written sent.

@@ -483,3 +483,47 @@ func TestStreamsThatWereResetKeepNothingOfTheirBodies(t *testing.T) {
 		t.Errorf("they keep %d MiB", kept>>20)
 	}
 }
+
+// In mid-stream a piece is framed as soon as it is written, unless a window is in its way.
+func TestPiecesInMidStreamKeepToBothWindowsAndToTheirOrder(t *testing.T) {
+	for name, limit := range map[string]struct{ stream, id uint32 }{"the stream's": {2000, 1}, "the connection's": {1 << 20, 0}} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, api.Options{ClientTimeout: time.Minute})
+			c := s.dialHTTP2(window(limit.stream))
+			c.post(1, streamed)
+			answer := openaitest.To(await(t, s.calls))
+			var want, got []byte
+			release := func(i int) {
+				text := bytes.Repeat([]byte{'a' + byte(i%26)}, 1+i*i%400)
+				answer.Release(&link.Piece{Text: text}, nil)
+				want = append(want, text...)
+			}
+			room, i := int(min(limit.stream, 65535)), 0
+			for ; len(got) < room; i++ {
+				release(i)
+				if i == 0 {
+					c.wantStatus(1, 200)
+				}
+				got = append(got, next[*http2.DataFrame](c).Data()...)
+			}
+			release(i)
+			c.wantSilence()
+			if len(got) != room {
+				t.Fatalf("got %d bytes in a window of %d", len(got), room)
+			}
+			c.WriteWindowUpdate(limit.id, 1<<20)
+			for range 50 {
+				i++
+				release(i)
+			}
+			answer.Release(&link.Piece{Finish: wire.Stop}, nil)
+			for ended := false; !ended; {
+				f := next[*http2.DataFrame](c)
+				got, ended = append(got, f.Data()...), f.StreamEnded()
+			}
+			if a, err := openaiclient.ReadAnswer(got); err != nil || !bytes.Equal(a.Text, want) {
+				t.Errorf("got %.200q: %v", got, err)
+			}
+		})
+	}
+}

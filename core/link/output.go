@@ -281,6 +281,9 @@ func NewValidator(r *Request, metadataPerToken uint8) Validator {
 	}
 }
 
+// Prefetch brings v into the processor's cache. In a tight loop, the misses overlap. The result means nothing.
+func (v *Validator) Prefetch() int { return int(v.output.kind) }
+
 // Check returns an error if p may not be the answer's next piece. The errors hold nothing from the piece.
 func (v *Validator) Check(p *Piece) error {
 	hasOutput, first, late := p.Size() > 0, !v.begun, v.ended

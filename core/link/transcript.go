@@ -69,14 +69,6 @@ func (t *Transcript) Add(p *Piece) {
 	t.extent = Extent{t.extent.Text + uint32(len(p.Text)), t.extent.Metadata + uint32(len(p.Metadata)), p.Finish != wire.Open}
 }
 
-// Prefetch brings what Add will read into the processor's cache, where a slow stream's state never stays until its
-// next token. In a tight loop of these the misses overlap. The result means nothing.
-//
-//go:noinline
-func (t *Transcript) Prefetch() int {
-	return int(t.text[0] + t.text[64] + t.meta[20] + t.meta[84] + t.meta[107])
-}
-
 // Extent returns how much of the answer has been added.
 func (t *Transcript) Extent() Extent { return t.extent }
 

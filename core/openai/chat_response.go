@@ -150,8 +150,13 @@ func (e *ChatEncoder) appendNewCall(b, name, arguments []byte) []byte {
 
 const moreToCome = `},"finish_reason":null`
 
+// IsPlain reports whether a stream's next piece is only some more content, as nearly all are. Part then changes nothing in e.
+func (e *ChatEncoder) IsPlain(p *link.Piece) bool {
+	return e.inContent && !e.continuous && p.Finish == wire.Open && isPlainToken(p.Text)
+}
+
 func (e *ChatEncoder) Part(b []byte, p link.Piece) []byte {
-	if e.inContent && !e.continuous && p.Finish == wire.Open && isPlainToken(p.Text) { // as for nearly every piece of a stream
+	if e.IsPlain(&p) {
 		b = append(e.openDelta(b), `"content":"`...)
 		return append(append(b, p.Text...), `"`+moreToCome+"}]}\n\n"...)
 	}

@@ -76,9 +76,13 @@ type hashedPiece struct {
 // collection every second, and each collection scans the stack of every client's goroutine.
 var commits = sync.Pool{New: func() any { return new(commit) }}
 
-// recycle returns m to the pool. It keeps the slices' capacity, and drops their references to exchanges
-// and text.
 func (m *commit) recycle() {
+	m.empty()
+	commits.Put(m)
+}
+
+// empty keeps the slices' capacity, and drops their references to exchanges and text.
+func (m *commit) empty() {
 	clear(m.frame.Pieces)
 	clear(m.exchanges)
 	clear(m.pieces)
@@ -93,7 +97,6 @@ func (m *commit) recycle() {
 		pieces: m.pieces[:0], slots: m.slots[:0], leaves: m.leaves[:0], tree: m.tree,
 		order: m.order, receipts: m.receipts, arenas: m.arenas,
 	}
-	commits.Put(m)
 }
 
 // bytes returns about how much memory m's frame holds, or else its clients' bytes, if those are more.
@@ -112,7 +115,7 @@ func (c *conn) prepare(m *commit) error {
 		return err
 	}
 	s, f := c.session, &m.frame
-	c.undo.save(m, s.ticker != nil)
+	c.beginUndo(m)
 	m.record = wire.Record{Kind: wire.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces))}
 	m.pieces = append(m.pieces, make([]hashedPiece, len(f.Pieces))...)
 	for i, x := range m.exchanges {
@@ -121,12 +124,12 @@ func (c *conn) prepare(m *commit) error {
 		}
 	}
 	if s.ticker == nil {
-		m.record.Nonce = s.encode(m, c.undo)
+		m.record.Nonce = s.encode(m, &c.undo)
 	} else { // Receipts are then for ticks.
 		rand.Read(m.record.Nonce[:])
 	}
 	rand.Read(m.endNonce[:])
-	m.record.Size = m.hash(m.record.Nonce, m.endNonce, c.planPadding(m))
+	m.record.Size = m.hash(m.record.Nonce, m.endNonce, c.planPadding(m), c.undo.transcripts)
 	m.record.Digest, m.hashed = m.tree.Root(), true
 	return nil
 }
@@ -136,7 +139,7 @@ func (c *conn) prepare(m *commit) error {
 func (c *conn) commit(m *commit) {
 	s, f := c.session, &m.frame
 	for i, x := range m.exchanges {
-		x.noteSteering(&f.Pieces[i], c.undo[i].transcript.Extent())
+		x.noteSteering(&f.Pieces[i])
 	}
 	c.undo.forget()
 	c.frames = f.Number
@@ -200,8 +203,8 @@ func (c *conn) appendFrame(m *commit) (ends bool) {
 }
 
 // hash adds each piece to its exchange's transcript, and builds the frame's tree. It returns the frame's
-// padded size, to which it adds extra.
-func (m *commit) hash(nonce, endNonce wire.Nonce, extra uint32) (size uint32) {
+// padded size, to which it adds extra. It saves each transcript first, by its leaf.
+func (m *commit) hash(nonce, endNonce wire.Nonce, extra uint32, saved []link.Transcript) (size uint32) {
 	for i := range m.exchanges {
 		m.slots = append(m.slots, link.Slot{Piece: uint32(i), Size: m.frame.Pieces[i].Size()})
 	}
@@ -212,6 +215,9 @@ func (m *commit) hash(nonce, endNonce wire.Nonce, extra uint32) (size uint32) {
 	}
 	m.tree = wire.BuildTree(len(m.slots)+1, m.tree, inParts, func(leaves []wire.Hash, from int) {
 		slots := m.slots[from:min(from+len(leaves), len(m.slots))]
+		for i, slot := range slots { // a loop of its own for speed: the processor then fetches many transcripts at once
+			saved[from+i] = m.exchanges[slot.Piece].transcript
+		}
 		for i, slot := range slots {
 			p, transcript := &m.frame.Pieces[slot.Piece], &m.exchanges[slot.Piece].transcript
 			transcript.Add(p)
@@ -267,11 +273,11 @@ func (c *conn) check(m *commit) error {
 	return nil
 }
 
-// prefetch reads what prepare will use of an exchange: see fetchedTogether. The result means nothing.
+// prefetch reads what the connection's loop will use of an exchange: see fetchedTogether. The result means nothing.
 //
 //go:noinline
 func (x *exchange) prefetch() int {
-	return x.transcript.Prefetch() + int(x.unitWork+x.length.alone+uint64(x.repetition.size)+uint64(x.counts.pieces))
+	return x.validator.Prefetch() + int(x.unitWork+x.first+x.length.alone+x.length.tokens+uint64(x.repetition.size))
 }
 
 // disconnect records the end of the connection, and of every exchange still open on it. The commit that

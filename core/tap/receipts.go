@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -14,7 +15,7 @@ import (
 
 // encode turns each of m's pieces into the bytes that its client will get, and builds the tree of their receipts. It
 // returns the nonce by which m's record commits that tree. It adds to undo, unless that is nil.
-func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
+func (s *session) encode(m *commit, undo *undoLog) wire.Nonce {
 	basis := new(releaseBasis)
 	blind := &basis.blind
 	cryptorand.Read(blind[:])
@@ -29,6 +30,9 @@ func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 	}
 	// The order of the pieces is the operator's choice, and must not show in a receipt.
 	rand.Shuffle(len(m.order), func(i, j int) { m.order[i], m.order[j] = m.order[j], m.order[i] })
+	if undo != nil {
+		undo.responses = sized(undo.responses, len(m.order))
+	}
 	for len(m.arenas)*wire.TreePart < len(m.order) {
 		m.arenas = append(m.arenas, nil)
 	}
@@ -36,7 +40,7 @@ func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 		pieces, arena := m.order[from:][:len(leaves)], &m.arenas[from/wire.TreePart]
 		for leaf, i := range pieces { // a loop of its own for speed: the processor then fetches many responses at once
 			m.pieces[i].leaf = uint32(from + leaf)
-			m.exchanges[i].response.Prefetch()
+			m.exchanges[i].prefetchForEncode(&m.frame.Pieces[i])
 		}
 		for leaf, i := range pieces {
 			x, p, hashed := m.exchanges[i], &m.frame.Pieces[i], &m.pieces[i]
@@ -49,7 +53,7 @@ func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 			}
 			var saved *answer.Undo
 			if undo != nil {
-				saved, undo[i].encoded = &undo[i].response, true
+				saved = &undo.responses[from+leaf]
 			}
 			*arena = x.response.Encode(*arena, &hashed.part, p, saved)
 			leaves[leaf] = x.response.Leaf(&hashed.part, blind)
@@ -58,6 +62,13 @@ func (s *session) encode(m *commit, undo undoLog) wire.Nonce {
 	m.basis, basis.release = basis, wire.Release{Lane: s.id, Tag: s.tag, Pieces: uint32(len(m.order)), Root: m.receipts.Root()}
 	basis.tree = m.receipts
 	return basis.release.Nonce()
+}
+
+// prefetchForEncode reads what encode will use of an exchange and its piece: see fetchedTogether. The result means nothing.
+//
+//go:noinline
+func (x *exchange) prefetchForEncode(p *link.Piece) int {
+	return int(x.unitWork) + len(p.Text) + int(p.Finish) + x.response.Prefetch()
 }
 
 // hasReceipts reports whether the exchange has a client, whose request was admitted.

@@ -8,6 +8,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/tap/answer"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -28,9 +29,9 @@ const (
 // prefetchForRelease reads what handOver will use. The result means nothing.
 //
 //go:noinline
-func (x *exchange) prefetchForRelease() (sum int) {
+func (x *exchange) prefetchForRelease(part *answer.Part) (sum int) {
 	if !x.isSeed() {
-		sum += x.call.Prefetch() + x.response.PrefetchForSend()
+		sum = int(x.releases) + x.call.Prefetch() + x.response.PrefetchForSend() + part.Prefetch()
 	}
 	return sum
 }
@@ -151,7 +152,7 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	}
 	for some := range slices.Chunk(later, fetchedTogether) {
 		for _, i := range some {
-			m.exchanges[i].prefetchForRelease()
+			m.exchanges[i].prefetchForRelease(&m.pieces[i].part)
 		}
 		for _, i := range some {
 			if x := m.exchanges[i]; !x.failed && !x.isSeed() {

@@ -130,10 +130,10 @@ func (x *exchange) abandon() {
 	x.letGo()
 }
 
-// noteSteering keeps the choices behind a stream's next piece, which follows so much of its answer.
-func (x *exchange) noteSteering(p *link.Piece, before link.Extent) {
+// noteSteering keeps the choices behind a stream's latest piece, which has been hashed.
+func (x *exchange) noteSteering(p *link.Piece) {
 	if x.steered != nil {
-		n := copy(x.steered[before.Metadata:], p.Metadata)
+		n := copy(x.steered[int(x.transcript.Extent().Metadata)-len(p.Metadata):], p.Metadata)
 		x.steered = append(x.steered, p.Metadata[n:]...)
 	}
 }

@@ -63,7 +63,7 @@ func (c *conn) renewSeeds() {
 		rand.Read(request.MetaSalt[:])
 		x := &exchange{
 			unitWork: terms.Idle.ResultOperations(), admitted: time.Now(),
-			progress: progress{transcript: *link.NewTranscript(s.self.Accord(), request)}, validator: link.NewValidator(&request.Request, 0),
+			transcript: *link.NewTranscript(s.self.Accord(), request), validator: link.NewValidator(&request.Request, 0),
 		}
 		c.seeds = append(c.seeds, x)
 		c.begin(x, request)

@@ -96,6 +96,7 @@ type session struct {
 type exchange struct {
 	// Releasing a piece first reads the first three groups, so they are kept together.
 	call      *api.Call
+	session   *session
 	scheduled *scheduled // nil unless the accord sets a release schedule
 	unitWork  uint64     // only for a seed: the multiply-adds in each of its units
 	failed    bool       // the client got an error in place of a piece, so no later piece may be released; owned by session.handOver
@@ -122,16 +123,17 @@ type exchange struct {
 	size        uint32 // bytes of output so far; written under session.mu
 	first, last uint64 // the numbers of the frames that hold its first and its latest piece
 	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
+	retainedAs  uint64 // if it is above number, the exchange has been renewed under it (renew.go); guarded by session.mu
 	steered     []byte // see [link.Exchange.Retrace]; nil unless that may be needed
 	progress
-	named  int // which of profiles its answer has
-	counts counts
+	transcript link.Transcript
+	named      int // which of profiles its answer has
+	counts     counts
 
 	ending ending // see times.go
 
 	preamble wire.Preamble // of its receipts
 	number   uint64        // unique in the lane, counting from 1
-	session  *session
 	conn     *conn
 	profiles []wire.Hash // those that may answer
 	input    uint32      // bytes in the prompt, padded
@@ -141,16 +143,15 @@ type exchange struct {
 	earns    *wire.Profile // what its tokens are worth; nil if the answer could come from a cache
 
 	// Guarded by session.mu.
-	inOpen     *list.Element     // its element of session.open; nil once it has its record
-	request    *link.Exchange    // nil unless it may yet be resumed
-	crashed    bool              // it has outlived one gateway that gave no warning
-	accepted   bool              // an engine has taken its credentials, though it may have no output yet
-	promised   bool              // when it was moved, its client had had text or a keep-alive
-	refusals   uint8             // how often a gateway has had no room to resume it
-	retainedAs uint64            // if it is above number, the exchange has been renewed under it; see renew.go
-	cancelled  wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
-	counted    uint64            // microseconds of its age; see unearned.go
-	withheld   uint64            // of its credit; it is counted only with its record, which padding may hold back
+	inOpen    *list.Element     // its element of session.open; nil once it has its record
+	request   *link.Exchange    // nil unless it may yet be resumed
+	crashed   bool              // it has outlived one gateway that gave no warning
+	accepted  bool              // an engine has taken its credentials, though it may have no output yet
+	promised  bool              // when it was moved, its client had had text or a keep-alive
+	refusals  uint8             // how often a gateway has had no room to resume it
+	cancelled wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
+	counted   uint64            // microseconds of its age; see unearned.go
+	withheld  uint64            // of its credit; it is counted only with its record, which padding may hold back
 }
 
 // bind gives an exchange its call.

@@ -50,8 +50,9 @@ type Writer struct {
 	backendHolds int    // see Hold
 	meter        *meter
 	keeper       *openai.ResponsesEncoder // the encoder, if it is one that keeps the text
-	chat         *openai.ChatEncoder      // the encoder of a chat's stream, which stays small; only for Prefetch
 	progress
+	chat     *openai.ChatEncoder // the encoder of a chat's stream, which stays small
+	sent     link.Sent
 	preamble wire.Hash
 
 	needsEvents bool  // some of its keep-alives must be events

@@ -32,12 +32,11 @@ const (
 	repeats      = 5
 )
 
-// progress is all that Encode changes in a [Writer], besides its encoder. The slices are only ever appended to.
+// progress is all that Encode changes in a [Writer], besides its encoder and its hash. The slices are only ever appended to.
 type progress struct {
 	encoded   bool   // some of a stream's events have been encoded
 	outOfRoom bool   // a piece could not be encoded, so no later one may be
 	deferred  []byte // text that waits for the client to catch up; see maxUnread
-	sent      link.Sent
 	vectors   []byte // the start of a response with embeddings, or of a long chat, which is withheld until the last
 }
 
@@ -84,12 +83,18 @@ func (p *Part) Empty() bool { return p.size == 0 }
 // Size returns how many bytes the part holds.
 func (p *Part) Size() int { return len(p.bytes) }
 
-// Prefetch brings what Encode will read into the processor's cache, as [link.Transcript.Prefetch] does. It takes no lock, so it
+// Prefetch brings the start of the part into the processor's cache, as [api.Call.Prefetch] does.
+func (p *Part) Prefetch() (sum int) {
+	for i := 0; i < min(len(p.bytes), 256); i += 60 {
+		sum += int(p.bytes[i])
+	}
+	return sum
+}
+
+// Prefetch brings what Encode will read into the processor's cache, as [api.Call.Prefetch] does. It takes no lock, so it
 // reads only what the encoding goroutine alone changes.
-//
-//go:noinline
 func (w *Writer) Prefetch() int {
-	sum := int(w.sent.Length) + int(w.preamble[len(w.preamble)-1]) + w.client.Unread()
+	sum := w.PrefetchForSend() + int(w.sent.Length) + int(w.preamble[0]) + int(w.preamble[len(w.preamble)-1]) + w.client.Unread()
 	if e := w.chat; e != nil {
 		sum += int(e.Head[0]) + int(e.Head[len(e.Head)/2]) + int(e.Head[len(e.Head)-1])
 	}
@@ -97,7 +102,12 @@ func (w *Writer) Prefetch() int {
 }
 
 // PrefetchForSend is like Prefetch, for Send.
-func (w *Writer) PrefetchForSend() int { return int(w.context) }
+func (w *Writer) PrefetchForSend() int {
+	if w.meter == nil && w.chat != nil {
+		return int(w.context)
+	}
+	return 0
+}
 
 // Leaf returns the leaf of the receipt for a part, which Encode has just made.
 func (w *Writer) Leaf(part *Part, blind *wire.Hash) wire.Hash {
@@ -114,9 +124,11 @@ func (w *Writer) Encode(arena []byte, part *Part, p *link.Piece, undo *Undo) []b
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if undo != nil && w.encoder != nil {
-		undo.progress, undo.large = w.progress, !w.stream || w.holds() > wire.SmallBody
-		undo.charged = w.client.Charged()
-		undo.encoder.Take(w.encoder)
+		undo.progress, undo.sent, undo.large = w.progress, w.sent, !w.stream || w.holds() > wire.SmallBody
+		undo.charged, undo.changes = w.client.Charged(), w.chat == nil || w.deferred != nil || !w.chat.IsPlain(p)
+		if undo.changes {
+			undo.encoder.Take(w.encoder)
+		}
 	}
 	return w.encode(arena, part, p)
 }
@@ -124,7 +136,9 @@ func (w *Writer) Encode(arena []byte, part *Part, p *link.Piece, undo *Undo) []b
 // An Undo is what a [Writer] was like before it encoded a piece. It may be used again, for any Writer.
 type Undo struct {
 	progress
+	sent    link.Sent
 	encoder openai.Snapshot
+	changes bool // the piece may change the encoder, which has therefore been saved
 	charged int
 	large   bool
 }
@@ -141,8 +155,10 @@ func (w *Writer) Undo(part *Part, undo *Undo) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.encoder != nil {
-		w.progress, w.withheld = undo.progress, w.withheld-len(part.bytes)
-		undo.encoder.Restore(w.encoder)
+		w.progress, w.sent, w.withheld = undo.progress, undo.sent, w.withheld-len(part.bytes)
+		if undo.changes {
+			undo.encoder.Restore(w.encoder)
+		}
 		w.client.Refund(undo.charged)
 		w.client.Charge(w.holds())
 	}
