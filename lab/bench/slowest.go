@@ -52,7 +52,7 @@ func appendRequests(requests []timedRequest, log []byte, from time.Time, p Plan)
 	return requests
 }
 
-// addSlowest adds each stage's mean over all the requests and over the slowest 1%, and the link that had most of those.
+// addSlowest adds each stage's mean over all the requests and over the slowest 1%, its own p99, and the link that had most of those.
 func addSlowest(f *Figures, requests []timedRequest) {
 	if len(requests) == 0 {
 		return
@@ -60,13 +60,13 @@ func addSlowest(f *Figures, requests []timedRequest) {
 	slices.SortFunc(requests, func(a, b timedRequest) int { return cmp.Compare(b.delay, a.delay) })
 	slowest := requests[:1+(len(requests)-1)/100]
 	for stage := range requestlog.Stages {
-		mean := func(some []timedRequest) (ms float64) {
-			for i := range some {
-				ms += some[i].stages[stage] / float64(len(some))
-			}
-			return ms
+		times := make([]float64, len(requests))
+		for i := range requests {
+			times[i] = requests[i].stages[stage]
 		}
-		f.add("slowest", "in_"+stage.String(), "%s", fmt.Sprintf("%.1f/%.1f", mean(requests), mean(slowest)))
+		f.add("slowest", "in_"+stage.String(), "%s", fmt.Sprintf("%.1f/%.1f", mean(times), mean(times[:len(slowest)])))
+		slices.Sort(times)
+		f.add("stages' p99", stage.String()+"_p99", "%.1f", times[len(times)-len(slowest)])
 	}
 	byTap, worst := map[string]int{}, ""
 	for _, r := range slowest {
@@ -77,4 +77,11 @@ func addSlowest(f *Figures, requests []timedRequest) {
 	}
 	f.add("slowest", "slowest_at", "%s", fmt.Sprintf("%s:%d%%", worst, 100*byTap[worst]/len(slowest)))
 	f.add("slowest", "logged", "%d", len(requests))
+}
+
+func mean(values []float64) (sum float64) {
+	for _, v := range values {
+		sum += v
+	}
+	return sum / float64(len(values))
 }

@@ -22,7 +22,7 @@ func TestTheSlowestRequestsOfTheMeasuredPeriodAreComparedWithAll(t *testing.T) {
 	log = append(log, `{"time":"torn`...)
 
 	for pace, want := range map[float64]string{
-		0:  "in_vaults=3.0/2.0 in_generation=50.0/5000.0 slowest_at=tap-2:100% logged=200",
+		0:  "in_vaults=3.0/2.0 vaults_p99=102.0 in_generation=50.0/5000.0 slowest_at=tap-2:100% logged=200",
 		50: "in_vaults=3.0/102.0 in_generation=50.0/0.0 slowest_at=tap-1:100% logged=200",
 	} {
 		var f Figures
