@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	protobuf "google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/core/nonblock"
 )
 
 // maxFields limits the fields and list elements at the top level of one message. It is far above what any
@@ -54,6 +56,24 @@ func (c boundedCodec) Marshal(v any) (mem.BufferSlice, error) {
 
 // A Borrower stands in for a message in RecvMsg, to spare a copy. It is lent the encoding until it returns.
 type Borrower func(encoded []byte) error
+
+// A Splitter decodes messages for a [Borrower]. The zero value is ready.
+type Splitter struct{ rest []byte }
+
+// Split decodes all of a message but one field of bytes, which it returns without a copy.
+func (s *Splitter) Split(encoded []byte, lent protowire.Number, m protobuf.Message) (value []byte, _ error) {
+	for s.rest = nonblock.Emptied(s.rest); len(encoded) > 0; {
+		field, kind, n := protowire.ConsumeField(encoded) // unmarshal has checked that each is whole.
+		if field == lent && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(encoded)
+			value, _ = protowire.ConsumeBytes(encoded[tag:])
+		} else {
+			s.rest = append(s.rest, encoded[:n]...)
+		}
+		encoded = encoded[n:]
+	}
+	return value, protobuf.Unmarshal(s.rest, m)
+}
 
 func (c boundedCodec) Unmarshal(data mem.BufferSlice, v any) error {
 	if data.Len() > largestPooled {

@@ -7,12 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -34,24 +30,12 @@ var errDisplaced = errors.New("a frame was stored in vaults that amendments have
 // A message is the latest from a gateway. Its Data lasts only until the next.
 type message struct {
 	linkpb.Message
-	rest []byte
+	splitter rpc.Splitter
 }
 
 // decode is an [rpc.Borrower], which does not copy the frame.
-func (m *message) decode(encoded []byte) error {
-	var data []byte
-	for m.rest = nonblock.Emptied(m.rest); len(encoded) > 0; {
-		field, kind, n := protowire.ConsumeField(encoded) // The stream has checked that each is whole.
-		if field == dataField && kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(encoded)
-			data, _ = protowire.ConsumeBytes(encoded[tag:])
-		} else {
-			m.rest = append(m.rest, encoded[:n]...)
-		}
-		encoded = encoded[n:]
-	}
-	err := proto.Unmarshal(m.rest, &m.Message)
-	m.Data = data
+func (m *message) decode(encoded []byte) (err error) {
+	m.Data, err = m.splitter.Split(encoded, dataField, &m.Message)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/core/nonblock"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
@@ -47,33 +48,43 @@ func (s service) Append(call pb.Lanes_AppendServer) error {
 
 // A joiner reads a stream's batches. Consecutive ones that have arrived come as one batch, under the last head.
 type joiner struct {
-	stream *rpc.Stream
-	ahead  *pb.Batch // has been read, and did not follow the one before
+	stream   *rpc.Stream
+	splitter rpc.Splitter
+	last     pb.Batch // the latest that was read; its records last only until the next read
+	ahead    bool     // last did not follow the one before, and has yet to be returned
+	joined   pb.Batch
 }
 
-// next returns a batch, and how many it joins.
-func (j *joiner) next() (joined *pb.Batch, count int, err error) {
+// decode is an [rpc.Borrower].
+func (j *joiner) decode(encoded []byte) (err error) {
+	const recordsField = 3
+	j.last.Records, err = j.splitter.Split(encoded, recordsField, &j.last)
+	return err
+}
+
+// next returns a batch, which lasts until the next call, and how many it joins.
+func (j *joiner) next() (_ *pb.Batch, count int, err error) {
 	const maxCount = 256
-	joined, j.ahead = j.ahead, nil
-	if joined != nil {
-		count = 1
-	}
-	for ; count < maxCount && len(joined.GetRecords()) < intake.Share; count++ {
-		batch := new(pb.Batch)
-		switch err := j.stream.RecvMsg(batch); {
-		case err == rpc.ErrNotYet && joined != nil:
+	joined, batch, decode := &j.joined, &j.last, rpc.Borrower(j.decode)
+	joined.Records, joined.Exposed = nonblock.Emptied(joined.Records), false
+	for ; count < maxCount && len(joined.Records) < intake.Share; count++ {
+		if !j.ahead {
+			err = j.stream.RecvMsg(decode)
+		}
+		j.ahead = false
+		switch {
+		case err == rpc.ErrNotYet && count > 0:
 			return joined, count, nil
 		case err != nil:
 			return nil, 0, err
-		case joined == nil:
-			joined = batch
-		case batch.From == joined.From+uint64(len(joined.Records)/wire.RecordSize):
-			joined.Head, joined.Records = batch.Head, append(joined.Records, batch.Records...)
-			joined.Released, joined.Exposed = batch.Released, joined.Exposed || batch.Exposed
-		default:
-			j.ahead = batch
+		case count == 0:
+			joined.From = batch.From
+		case batch.From != joined.From+uint64(len(joined.Records)/wire.RecordSize):
+			j.ahead = true
 			return joined, count, nil
 		}
+		joined.Head, joined.Records = batch.Head, append(joined.Records, batch.Records...)
+		joined.Released, joined.Exposed = batch.Released, joined.Exposed || batch.Exposed
 	}
 	return joined, count, nil
 }
