@@ -85,6 +85,8 @@ type incarnation struct {
 
 	failedJoins map[int]int // by source, how many attempts to catch up it has failed; only join uses it
 
+	scrubbed map[wire.LaneID]scrubbedTiles // by the last pass; only scrub uses it
+
 	storing sleep.Mutex // held from checking that blobs fit on the disk until they are written
 
 	shares     shares
@@ -304,17 +306,24 @@ func (inc *incarnation) dropBlobs(through uint64) error {
 	return inc.logStore.Sync()
 }
 
-// scrub rehashes all records and blobs once, unless ctx ends first. The limiter counts bytes.
+// scrub checks all records and blobs once, unless ctx ends first. The limiter counts bytes.
 // Whatever is damaged is left for anti-entropy to copy from another replica.
 func (inc *incarnation) scrub(ctx context.Context, limiter *rate.Limiter) {
 	// The snapshot and the journal need no check, because a new snapshot replaces
 	// both from memory. If it fails, Store.maintain notices and repairs the disk.
 	inc.logStore.Snapshot()
+	before := inc.scrubbed
+	inc.scrubbed = map[wire.LaneID]scrubbedTiles{}
 	for _, id := range inc.logStore.Lanes() {
 		_, tree := inc.logStore.Lane(id)
-		for n, end := tree.Full(); n < end; n++ {
-			_, tree := inc.logStore.Lane(id) // fetched again, because a tile that was pruned meanwhile would look damaged
-			inc.noteDamage(tree.Verify(n))
+		first, end := tree.Full()
+		sums := make([]uint32, end-first)
+		inc.scrubbed[id] = scrubbedTiles{first, sums}
+		for n := first; n < end; n++ {
+			tree := inc.logStore.Tree(id) // fetched again, because a tile that was pruned meanwhile would look damaged
+			sum, err := tree.VerifyAgain(n, before[id].sum(n))
+			sums[n-first] = sum
+			inc.noteDamage(err)
 			if limiter.WaitN(ctx, tile.Bytes) != nil {
 				return
 			}
@@ -328,6 +337,19 @@ func (inc *incarnation) scrub(ctx context.Context, limiter *rate.Limiter) {
 			}
 		}
 	}
+}
+
+// scrubbedTiles has the checksums with which a lane's tiles passed, from some tile on: see [tile.Tree.VerifyAgain].
+type scrubbedTiles struct {
+	first uint64
+	sums  []uint32
+}
+
+func (s scrubbedTiles) sum(n uint64) uint32 {
+	if n < s.first || n-s.first >= uint64(len(s.sums)) {
+		return 0
+	}
+	return s.sums[n-s.first]
 }
 
 // scrubPack rehashes one file of blobs, and returns how many bytes it read.

@@ -26,7 +26,7 @@ const (
 	tick             = 50 * time.Millisecond
 	antiEntropyEvery = time.Second
 
-	// The scrubber rehashes all stored records and blobs, again and again, to find damage early (incarnation.scrub).
+	// The scrubber reads all stored records and blobs, again and again, to find damage early (incarnation.scrub).
 	scrubRate  = 16 << 20         // bytes a second, which covers the receipt window at full load in a quarter of an hour
 	scrubStep  = 256 << 10        // bytes read at once, few enough that no batch has to wait for them
 	scrubEvery = 10 * time.Second // the least pause between passes

@@ -77,6 +77,13 @@ func (s *Store) Size(id wire.LaneID) uint64 {
 	return l.Head.Size
 }
 
+// Tree returns a lane's tree, without verifying its head. So the last records may yet be taken back.
+func (s *Store) Tree(id wire.LaneID) tile.Tree {
+	l := s.lockUnsettled(id)
+	defer l.mu.Unlock()
+	return l.tree
+}
+
 // Glance is like [Store.Lane], but verifies nothing while the lane is growing. It then gives the last head that was verified.
 func (s *Store) Glance(id wire.LaneID) State {
 	l := s.lockUnsettled(id)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
@@ -83,5 +84,49 @@ func TestEveryByteOfATileIsChecked(t *testing.T) {
 	bad[len(bad)-1] ^= 1
 	if must(tree.RepairTile(0, bad)) || !must(tree.RepairTile(0, good)) {
 		t.Fatal("RepairTile should take the right copy, and only that")
+	}
+}
+
+func savedTiles(d disk.Disk, salt uint64) Tree {
+	tree := New(d, wire.LaneID{Tap: "tap-0", Number: 1})
+	for i := range uint64(3 * Records) {
+		tree.Extend((&wire.Record{Number: i, Frame: salt}).Append(nil))
+	}
+	must(tree.Save())
+	return tree
+}
+
+func TestATileThatHasPassedIsStillFoundDamagedOrReplaced(t *testing.T) {
+	for name, damage := range map[string]func(*disktest.Disk, Tree){
+		"a flipped bit": func(d *disktest.Disk, tree Tree) {
+			file, _ := tree.locate(0)
+			d.Flip(file, 8*5000)
+		},
+		"another history's tile, with a good checksum": func(_ *disktest.Disk, tree Tree) {
+			other := savedTiles(disktest.New(), 2)
+			must(tree.write(0, slices.Clip(must(other.Tile(0)))))
+		},
+	} {
+		d := disktest.New()
+		tree := savedTiles(d, 1)
+		passed := must(tree.VerifyAgain(0, 0))
+		if passed == 0 || must(tree.VerifyAgain(0, passed)) != passed || must(tree.VerifyAgain(2, 0)) != 0 {
+			t.Fatal("a tile is remembered only once the next is saved, and then for good")
+		}
+		damage(d, tree)
+		if again, err := tree.VerifyAgain(0, passed); again != 0 || !errors.As(err, new(Damage)) {
+			t.Errorf("%s: %v, %v", name, again, err)
+		}
+	}
+}
+
+func BenchmarkVerifyAgain(b *testing.B) {
+	tree := savedTiles(disk.Folder(b.TempDir()), 1)
+	for name, passed := range map[string]uint32{"first": 0, "later": must(tree.VerifyAgain(0, 0))} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				must(tree.VerifyAgain(0, passed))
+			}
+		})
 	}
 }
