@@ -49,19 +49,22 @@ func (c *conn) receive(ctx context.Context) error {
 func borrowMessage(encoded []byte) (*linkpb.Message, error) {
 	const sliceField = 9
 	msg := new(linkpb.Message)
-	for len(encoded) > 0 {
-		field, kind, size := protowire.ConsumeField(encoded)
+	merge, others := proto.UnmarshalOptions{Merge: true}, 0 // the bytes at the start that are of other fields
+	for others < len(encoded) {
+		field, kind, size := protowire.ConsumeField(encoded[others:])
 		if size < 0 {
 			return nil, protowire.ParseError(size)
-		} else if field == sliceField && kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(encoded)
-			msg.Slice, _ = protowire.ConsumeBytes(encoded[tag:])
-		} else if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(encoded[:size], msg); err != nil {
+		} else if field != sliceField || kind != protowire.BytesType {
+			others += size
+			continue
+		} else if err := merge.Unmarshal(encoded[:others], msg); err != nil {
 			return nil, err
 		}
-		encoded = encoded[size:]
+		_, _, tag := protowire.ConsumeTag(encoded[others:])
+		msg.Slice, _ = protowire.ConsumeBytes(encoded[others+tag:])
+		encoded, others = encoded[others+size:], 0
 	}
-	return msg, nil
+	return msg, merge.Unmarshal(encoded, msg)
 }
 
 func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {

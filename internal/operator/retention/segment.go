@@ -83,11 +83,13 @@ type segment struct {
 	last    *Confirmation // of the latest block, which succeeds only if the earlier ones did
 	coder   *shard.Coder
 	encoder compressor
-	pool    *sync.Pool   // where the encoder is returned to
-	block   bytes.Buffer // the compressed bytes of the block being filled
-	sources []byte       // of a recipe, encoded
+	pool    *sync.Pool    // where the encoder is returned to
+	block   *bytes.Buffer // the compressed bytes of the block being filled
+	sources []byte        // of a recipe, encoded
 	length  [binary.MaxVarintLen64]byte
 }
+
+var blockBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // A limitChooser chooses the limit of each new segment of a stream. The limit is a promise that every exchange in the
 // segment will have a lower number, and tells the vaults when they may prune it (see [shard.Shard]).
@@ -117,12 +119,12 @@ func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *
 	}
 	s.limit = limit
 	apart := name.Stream.Kind == shard.Copies || name.Stream.Kind == shard.Shared
-	s.encoder = s.pool.Get().(compressor)
+	s.encoder, s.block = s.pool.Get().(compressor), blockBuffers.Get().(*bytes.Buffer)
 	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.placement.shape, Placement: s.placement.recorded}
 	if r := c.ring.Load(); hasTwins(len(r.vaults), r.codes) && !apart {
 		s.hedge = c.newHedge(s.header, p)
 	}
-	s.encoder.Reset(&s.block)
+	s.encoder.Reset(s.block)
 	return s
 }
 
@@ -214,4 +216,6 @@ func (s *segment) end(limit uint64) {
 func (s *segment) release() {
 	s.encoder.Reset(nil)
 	s.pool.Put(s.encoder)
+	s.block.Reset()
+	blockBuffers.Put(s.block)
 }

@@ -71,16 +71,21 @@ func must[T any](v T, err error) T {
 // blockLabel returns the associated data of a block's encryption, which binds the ciphertext to the block's number.
 func blockLabel(block uint64) []byte { return binary.BigEndian.AppendUint64(nil, block) }
 
+// stripeMemory has Split's scratch space. All segments share it, so that it is in the processor's caches.
+var stripeMemory = sync.Pool{New: func() any { return new([]byte) }}
+
 // Split encrypts a block and returns the encoded shards of its stripe. The shards take their Segment, Block, Limit,
 // Shape and Placement from s.
 func (c *Coder) Split(s Shard, block []byte) [][]byte {
 	sealed := len(block) + c.aead.Overhead()
 	each := (sealed + s.Shape.Data - 1) / s.Shape.Data
 	s.Padding = each*s.Shape.Data - sealed
-	c.scratch = slices.Grow(c.scratch[:0], each*s.Shape.Width())[:each*s.Shape.Width()]
-	c.aead.Seal(c.scratch[:0], nil, block, blockLabel(s.Block))
-	clear(c.scratch[sealed : sealed+s.Padding])
-	parts := slices.Collect(slices.Chunk(c.scratch, each))
+	memory := stripeMemory.Get().(*[]byte)
+	defer stripeMemory.Put(memory)
+	*memory = slices.Grow((*memory)[:0], each*s.Shape.Width())[:each*s.Shape.Width()]
+	c.aead.Seal((*memory)[:0], nil, block, blockLabel(s.Block))
+	clear((*memory)[sealed : sealed+s.Padding])
+	parts := slices.AppendSeq(make([][]byte, 0, s.Shape.Width()), slices.Chunk(*memory, each))
 	if err := s.Shape.code().Encode(parts); err != nil {
 		panic(err) // the parts have the right number and size
 	}
