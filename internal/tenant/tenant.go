@@ -22,26 +22,36 @@ const keyHeaders = 3
 type ID [sha256.Size]byte
 
 // Of returns the tenant of a request. Nobody has checked its credentials, so a client can be any number of tenants.
-func Of(h *link.Headers) ID { return hash(nil, h) }
+func Of(h *link.Headers) ID {
+	credentials := Append(make([]byte, 0, 256), h)
+	if len(credentials) == 0 {
+		return ID{}
+	}
+	return sha256.Sum256(credentials)
+}
+
+// Append appends an encoding of a request's credentials, or nothing if it has none.
+func Append(b []byte, h *link.Headers) []byte {
+	before := len(b)
+	for _, value := range h[:len(Credentials)] { // They are the first of [link.HeaderNames].
+		b = append(binary.AppendUvarint(b, uint64(len(value))), value...)
+	}
+	if len(b) == before+len(Credentials) {
+		return b[:before]
+	}
+	return b
+}
 
 // A Tag stands for a tenant in a log. Without its secret, no guess of a key can be tested with it. It is zero if the ID is.
 type Tag [8]byte
 
-// TagOf is like [Of].
-func TagOf(secret *[16]byte, h *link.Headers) Tag {
-	id := hash(secret[:], h)
-	return Tag(id[:])
-}
-
-func hash(secret []byte, h *link.Headers) ID {
-	b, some := append(make([]byte, 0, 256), secret...), false
-	for _, value := range h[:len(Credentials)] { // They are the first of [link.HeaderNames].
-		b, some = append(binary.AppendUvarint(b, uint64(len(value))), value...), some || value != ""
+// TagOf returns the tag of what [Append] has appended.
+func TagOf(secret *[16]byte, credentials []byte) Tag {
+	if len(credentials) == 0 {
+		return Tag{}
 	}
-	if !some {
-		return ID{}
-	}
-	return sha256.Sum256(b)
+	sum := sha256.Sum256(append(append(make([]byte, 0, 128), secret[:]...), credentials...))
+	return Tag(sum[:])
 }
 
 // KeyOf is like [Of], but is the same for all the tenants that the holder of one key can make up. It is the zero ID if

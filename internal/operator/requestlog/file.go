@@ -23,7 +23,7 @@ const (
 	latestBytes = 4 << 20 // about 10,000 lines
 )
 
-// A file takes whole lines. Only the log's goroutine writes it. It is never synced, since nothing rests on it.
+// A file takes whole lines. One goroutine writes it. It is never synced, since nothing rests on it.
 type file struct {
 	path   string
 	open   *os.File    // or nil

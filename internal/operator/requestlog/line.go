@@ -68,7 +68,7 @@ type request struct {
 	finish wire.FinishReason
 	moved  bool
 
-	// These count from Log.began, and belong to the Conn.
+	// These count from Log.began.
 	arrived, started time.Duration
 	first, last      output
 
@@ -80,8 +80,8 @@ type request struct {
 
 // A route is where a request was served. Many requests share each.
 type route struct {
-	tap, model, server string
-	profile            wire.Hash
+	tap, model string
+	origin
 }
 
 // An encoder writes lines. It belongs to the log's goroutine.

@@ -1,11 +1,12 @@
-// Package requestlog tells the operator what happened to each request at a gateway. A [Conn] (conn.go) joins the gateway's
-// own times to those that the tap tells it. Each request that has ended is counted in the metrics (log.go), and then becomes
-// a [Line] (line.go) in a file (file.go), and perhaps spans (spans.go).
+// Package requestlog tells the operator what happened to each request at a gateway. A [Conn] (conn.go) only notes events. The log's
+// goroutine joins them with the times that the tap has told (join.go). Each request that has ended is counted in the metrics
+// (log.go), and becomes a [Line] (line.go), and perhaps spans (spans.go). A second goroutine writes the lines (file.go).
 //
 // No answer waits for any of that. If the file is slow or full, lines are dropped and counted.
 package requestlog
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -22,9 +23,10 @@ import (
 )
 
 const (
-	writeEvery = 100 * time.Millisecond
-	maxWaiting = 1 << 16 // requests whose lines have yet to be written
-	lastWrite  = time.Second
+	writeEvery   = 100 * time.Millisecond
+	largestWrite = 256 << 10
+	maxWaiting   = 128 // writes: 12 s of them, or 90,000 lines
+	lastWrite    = time.Second
 
 	// objective is the most that the audit should add to 99 requests in 100.
 	objective = 25 * time.Millisecond
@@ -35,8 +37,8 @@ const (
 // Options say where the lines go.
 type Options struct {
 	File string // or "" for none
-	// Collector is the URL of an OpenTelemetry collector, or "" for no spans. It is off by default, since a span costs several
-	// times what a line does. Turn it on where clients trace their calls. See journal/request-log.md.
+	// Collector is the URL of an OpenTelemetry collector, or "" for no spans. It is off by default, since spans cost ten
+	// times what lines do. Turn it on where clients trace their calls. See journal/request-log.md.
 	Collector string
 }
 
@@ -46,6 +48,7 @@ type Log struct {
 	began      time.Time
 	lateVaults func(limit time.Duration) []string
 	tenantKey  [16]byte
+	scheduled  bool
 	file       file
 	spans      *sdk.TracerProvider // or nil
 
@@ -54,16 +57,21 @@ type Log struct {
 	delayed            [Stages]atomic.Int64
 	queued, dropped    atomic.Int64
 
-	due     chan struct{}
-	mu      sync.Mutex
-	waiting []*request
-}
+	conns        sync.Map      // its keys are each *Conn, until its last event has been taken
+	due, overdue chan struct{} // some Conn has events, or many
+	full, empty  chan []byte   // buffers of lines, on their way to the file and back
 
-var requests = sync.Pool{New: func() any { return new(request) }}
+	// These belong to the log's goroutine.
+	encoder encoder
+	lines   []byte
+}
 
 // Open returns a log, and a function that writes what is left of it. lateVaults names the vaults that take longer than a limit.
 func Open(self *node.Self, o Options, lateVaults func(limit time.Duration) []string) (_ *Log, finish func(), err error) {
 	l := &Log{self: self, lateVaults: lateVaults, file: file{path: o.File}, due: make(chan struct{}, 1)}
+	l.overdue, l.full, l.empty = make(chan struct{}, 1), make(chan []byte, maxWaiting), make(chan []byte, 2)
+	l.encoder = encoder{gateway: self.Name, routes: map[route][]byte{}}
+	l.scheduled = self.Accord().Limits().Schedule.On()
 	if o.Collector != "" {
 		if l.spans, err = newProvider(self, o.Collector); err != nil {
 			return nil, nil, err
@@ -89,7 +97,8 @@ func Open(self *node.Self, o Options, lateVaults func(limit time.Duration) []str
 
 	ctx, stop := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
-	go func() { l.write(ctx); close(stopped) }()
+	go func() { l.follow(ctx); close(l.full) }()
+	go func() { l.write(); close(stopped) }()
 	return l, func() {
 		stop()
 		last, cancel := context.WithTimeout(context.Background(), lastWrite)
@@ -111,29 +120,68 @@ func endedBy(finish wire.FinishReason) string {
 	return finish.By().String()
 }
 
-// add takes over some requests that have ended.
-func (l *Log) add(ended []*request) {
-	scheduled := l.self.Accord().Limits().Schedule.On()
-	for _, r := range ended {
-		l.count(r, scheduled)
+// follow takes the connections' events until ctx ends, and then once more. It never waits for anything else.
+func (l *Log) follow(ctx context.Context) {
+	var taken events
+	for more := true; more; {
+		select {
+		case <-l.due:
+		case <-ctx.Done():
+		}
+		select {
+		case <-sleep.NextBeat(writeEvery):
+		case <-l.overdue:
+		case <-ctx.Done():
+			more = false
+		}
+		l.encoder.began = l.self.Machine.Now().Add(-time.Since(l.began)) // The wall clock may have been set.
+		for key := range l.conns.Range {
+			c := key.(*Conn)
+			c.take(&taken)
+			if c.join.replay(taken) {
+				l.conns.Delete(c)
+			}
+		}
+		l.passLines()
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	fit := min(len(ended), maxWaiting-len(l.waiting))
-	if len(l.waiting) == 0 {
-		sleep.Wake(l.due)
-	} else if fit < len(ended) {
-		l.dropped.Add(int64(len(ended) - fit))
-	}
-	l.waiting = append(l.waiting, ended[:fit]...)
 }
 
-func (l *Log) count(r *request, scheduled bool) {
+// add takes a request that has ended, and does not keep it.
+func (l *Log) add(r *request) {
+	l.count(r)
+	if l.spans != nil {
+		l.encoder.span(l.spans.Tracer("tapseal"), r)
+	}
+	if l.file.path != "" {
+		l.lines = l.encoder.append(l.lines, r)
+	}
+	if len(l.lines) >= largestWrite {
+		l.passLines()
+	}
+}
+
+func (l *Log) passLines() {
+	if len(l.lines) == 0 {
+		return
+	}
+	select {
+	case l.full <- l.lines:
+		l.lines = nil
+		if len(l.empty) > 0 {
+			l.lines = <-l.empty
+		}
+	default:
+		l.dropped.Add(int64(bytes.Count(l.lines, []byte("\n"))))
+	}
+	l.lines = l.lines[:0]
+}
+
+func (l *Log) count(r *request) {
 	l.outcomes[min(r.finish, wire.OverAge)].Add(1)
 	var added time.Duration
 	slowest := Tap
 	for stage := range Stages {
-		if stage.IsAudit() && (stage != Release || !scheduled) {
+		if stage.IsAudit() && (stage != Release || !l.scheduled) {
 			added += r.stages[stage]
 			if r.stages[stage] > r.stages[slowest] {
 				slowest = stage
@@ -152,41 +200,18 @@ func (l *Log) count(r *request, scheduled bool) {
 	}
 }
 
-// write writes the lines until ctx ends, and then once more.
-func (l *Log) write(ctx context.Context) {
+func (l *Log) write() {
 	defer l.file.close()
-	e := encoder{gateway: l.self.Name, began: l.began, routes: map[route][]byte{}}
-	var taken []*request
-	var text []byte
-	for failing, more := false, true; more; {
-		select {
-		case <-l.due:
-		case <-ctx.Done():
-		}
-		more = sleep.Beat(ctx, writeEvery)
-		l.mu.Lock()
-		taken, l.waiting = l.waiting, taken[:0]
-		l.mu.Unlock()
-
-		text, e.began = text[:0], l.self.Machine.Now().Add(-time.Since(l.began)) // The wall clock may have been set.
-		for _, r := range taken {
-			if l.file.path != "" {
-				text = e.append(text, r)
-			}
-			if l.spans != nil {
-				e.span(l.spans.Tracer("tapseal"), r)
-			}
-			requests.Put(r)
-		}
-		clear(taken)
-		if len(text) == 0 {
-			continue
-		}
-		lost, err := l.file.write(text)
+	failing := false
+	for lines := range l.full {
+		lost, err := l.file.write(lines)
 		l.dropped.Add(int64(lost))
 		if err != nil && !failing {
 			l.self.Log.Warn("the request log drops lines until it can be written again", "err", err)
 		}
 		failing = err != nil
+		if len(l.empty) < cap(l.empty) {
+			l.empty <- lines
+		}
 	}
 }

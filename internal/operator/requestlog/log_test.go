@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -74,15 +75,12 @@ func TestALogThatIsStuckHoldsNothingUpAndKeepsLittle(t *testing.T) {
 	d := newDriver(l)
 	for l.dropped.Load() == 0 {
 		d.run()
-	}
-	for range 2 * maxWaiting / batch {
-		d.run()
+		runtime.Gosched()
 	}
 	finish()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if counted := l.outcomes[wire.Stop].Load(); counted != int64(d.frame*batch) || len(l.waiting) > maxWaiting || len(d.open)+len(d.flushes) > 1 {
-		t.Errorf("of %d requests, %d are counted, %d wait and %d are open, with %d flushes", d.frame*batch, counted, len(l.waiting), len(d.open), len(d.flushes))
+	nodetest.Eventually(t, "every request to be counted", func() bool { return l.outcomes[wire.Stop].Load() == int64(d.frame*batch) })
+	if kept := int64(d.frame*batch) - l.dropped.Load(); kept > 100_000 {
+		t.Errorf("%d lines are kept", kept)
 	}
 }
 
@@ -116,7 +114,7 @@ func TestAFileIsBegunAgainWhenItIsFullOrGoneAndNoLineJoinsATornOne(t *testing.T)
 
 func TestALineIsJSONWhateverItsNames(t *testing.T) {
 	e := encoder{gateway: "gateway-0", began: time.Date(2027, 3, 1, 12, 0, 59, 0, time.UTC), routes: map[route][]byte{}}
-	r := &request{route: route{tap: "tap-0", model: `a"b\`, server: "http://a/\n\xff"}, lateVaults: []string{"v", "w"}, finish: wire.Stop}
+	r := &request{route: route{tap: "tap-0", model: `a"b\`, origin: origin{server: "http://a/\n\xff"}}, lateVaults: []string{"v", "w"}, finish: wire.Stop}
 	for _, after := range []time.Duration{7 * time.Millisecond, 999 * time.Millisecond, 1020 * time.Millisecond, 0} {
 		r.began, r.total = after, after+150*time.Microsecond
 		text := e.append(nil, r)
@@ -130,16 +128,14 @@ func TestALineIsJSONWhateverItsNames(t *testing.T) {
 
 // The time is for one request, with its line but not the write.
 func BenchmarkRequest(b *testing.B) {
-	l, finish := open(b, "")
+	l, finish := open(b, os.DevNull)
 	finish()
-	d, e := newDriver(l), encoder{gateway: "gateway-0", began: time.Now(), routes: map[route][]byte{}}
-	var text []byte
+	d := newDriver(l)
+	var taken events
 	for range b.N / batch {
 		d.run()
-		for _, r := range l.waiting {
-			text = e.append(text[:0], r)
-			requests.Put(r)
-		}
-		l.waiting = l.waiting[:0]
+		d.take(&taken)
+		d.join.replay(taken)
+		l.lines = l.lines[:0]
 	}
 }
