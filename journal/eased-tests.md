@@ -80,3 +80,6 @@ Two of the replicas' planted faults went uncaught:
 |---|---|
 | Reading less than two replicas count | Uncaught at bab205ae too. The test held a lock to slow the honest bundles, but kept proofs need no lock, so they came at once. Emptying that cache was not enough, since a slow first reading is followed by another, which mends it. Nor was a delay of 20 s. The test now also continues a reading from before the liar's reveals |
 | Only short rounds | The simulated cluster caught it in four runs of five, and its timing is not fixed. The plant now goes to the scenario of rounds, which is. The cluster's test is unchanged |
+
+**Refusals without a majority.** `TestWithoutAMajorityTapsRefuseAndThenResume` failed in five of its eight cases, with no response at all. A tap that begins to fail closes its idle connections, at a tick. On the fake clock the test's requests left at that very moment, and crossed the closing, which [the design](health.md#tenures) accepts.
+A request that ends with no byte, and in no time, is now sent once more. It must still get 503 within the same two seconds.
