@@ -40,6 +40,11 @@ The number is unused only if the clocks are later than every wait of the lost ti
 
 We ended the old lane by telling its tap that it was fenced. The lane store passes that on only once it has fenced the lane itself, since a liar could otherwise end any lane. The tap then waited for ever. The reason here is the replica's own, so it has its own error.
 
+## The tap's own check
+
+A tap expects what it has released to be sealed within two epochs. An independent test showed it taking the fourth's forgotten seals for lies, and refusing requests until the next seal. A seal that is dated before a dated lane now only moves that expectation on.
+Replicas that date every seal back gain what they gain by hiding seals: the tap stops after its limit in time. `TestSealsThatAreOlderThanADatedLaneBreakNoPromise` has both sides, and failed without the change.
+
 ## Tests that changed
 
 | Test | Change |

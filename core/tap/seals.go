@@ -259,6 +259,8 @@ func (c *sealCheck) check(lanes []*releasedLane, seal *wire.Seal) {
 			c.mu.Unlock()
 		case l.by > 0 && sealed >= l.promised:
 			l.by, l.served, l.extended, l.broken = 0, 0, 0, nil
+		case l.by > 0 && l.id.IsDated() && wire.DatedLane(time.UnixMilli(int64(seal.UnixMilli))) < l.id.Number:
+			l.by = seal.Epoch + 2 // It is older than the lane, and was forgotten. The limit in round still runs.
 		case l.by > 0 && seal.Epoch >= l.by:
 			l.broken = &unsealedError{l.id, l.promised, seal}
 		}

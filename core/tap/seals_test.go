@@ -2,6 +2,7 @@ package tap
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,5 +117,32 @@ func TestATapServesWithoutASealForNoMoreThanThePatience(t *testing.T) {
 	}
 	if rounds := size - 1; rounds != 26 {
 		t.Errorf("it stopped in round %d", rounds)
+	}
+}
+
+// A replica that was awaited brings three seals from before the lane was opened.
+func TestSealsThatAreOlderThanADatedLaneBreakNoPromise(t *testing.T) {
+	opened := time.Unix(1.8e9, 0)
+	older, newer := wire.Seal{UnixMilli: uint64(opened.UnixMilli()) - 1}, wire.Seal{UnixMilli: uint64(opened.UnixMilli())}
+	for name, c := range map[string]struct {
+		seals   publishedSeals
+		stopsAt int
+	}{
+		"later seals leave it out": {publishedSeals{older, older, older, newer, newer}, 5},
+		"every seal is dated back": {slices.Repeat(publishedSeals{older}, 10), 10},
+	} {
+		var check sealCheck
+		var committed uint64
+		check.add(&releasedLane{id: wire.LaneID{Tap: "tap-0", Number: wire.DatedLane(opened)}, committed: func() uint64 { return committed }})
+		for n := 0; n <= c.stopsAt; n++ {
+			committed++
+			if n > 0 {
+				c.seals[n-1].Epoch = uint64(n)
+			}
+			check.round(t.Context(), c.seals[:n], 10*sealCheckInterval)
+			if (check.err() != nil) != (n == c.stopsAt) {
+				t.Errorf("%s: after %d seals: %v", name, n, check.err())
+			}
+		}
 	}
 }

@@ -113,6 +113,9 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 				if strings.Contains(c.Log("replica"), "went back in time") {
 					t.Error("a replica has stopped for good")
 				}
+				if strings.Contains(c.Log("tap"), "serving no more") {
+					t.Error("the tap takes a forgotten seal for a lie")
+				}
 				c.WantSealed(after)
 				if !test.expired && !test.cutOff {
 					c.WantSealed(sealed...)
