@@ -300,6 +300,7 @@ func (s *server) start(st *stream, body []byte, fit func(int) bool) (*Call, *ope
 	if err != nil {
 		return nil, clientError(err)
 	}
+	defer request.Discard()
 	model := s.model(request.Model)
 	if model == nil {
 		return nil, openai.ErrUnknownModel

@@ -25,10 +25,13 @@ type Transcript struct {
 }
 
 // NewTranscript starts the transcript of an exchange, and hashes its request.
-func NewTranscript(a *wire.Accord, x *Exchange) *Transcript {
+func NewTranscript(a *wire.Accord, x *Exchange) *Transcript { return new(startTranscript(a, x)) }
+
+// startTranscript is apart so that NewTranscript is inlined, and need not allocate.
+func startTranscript(a *wire.Accord, x *Exchange) Transcript {
 	date := binary.BigEndian.AppendUint32(make([]byte, 0, 128), uint32(x.Date)) // with room for the head
 	if x.Legacy {
-		return &Transcript{
+		return Transcript{
 			legacy: true,
 			text:   startHash(a.Domain("text"), x.TextSalt[:], x.appendHead(nil), x.Prompt),
 			meta:   startHash(a.Domain("metadata"), x.MetaSalt[:], date),
@@ -36,7 +39,7 @@ func NewTranscript(a *wire.Accord, x *Exchange) *Transcript {
 	}
 	// A digest continues the metadata hash. The zero makes it a leaf hash, which goes into a frame's tree as it is.
 	meta := startHash([]byte{0}, a.Domain("exchange"), x.TextSalt[:], x.MetaSalt[:], x.appendHead(date), x.Prompt)
-	return &Transcript{text: newTextHash(a, x), meta: meta}
+	return Transcript{text: newTextHash(a, x), meta: meta}
 }
 
 // newTextHash returns the text hash of an exchange that is not legacy, before any of its answer.

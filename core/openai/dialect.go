@@ -19,7 +19,7 @@ type Dialect interface {
 	// readRequest reads the body of a request into q, whose sampling parameters start at their defaults. It
 	// leaves any error in r.
 	readRequest(r *Reader, q *Request)
-	// NewEncoder returns the encoder of the response to q. It must not keep q's prompt, or anything else
+	// NewEncoder returns the encoder of the response to q. It must not keep q, its prompt, or anything else
 	// that shares the memory of the request's body.
 	NewEncoder(q *Request, salt wire.Salt) Encoder
 }
@@ -39,7 +39,7 @@ type Encoder interface {
 	// Done appends what ends the stream of a complete answer.
 	Done(b []byte) []byte
 	// Failure appends what ends any other stream, which may have had no Part. It must change nothing, and write the same
-	// bytes for the same error whenever it is called: a receipt lists in advance the failures that may follow it.
+	// bytes for the same error in every response: a receipt lists in advance the failures that may follow it.
 	Failure(b []byte, e *Error) []byte
 }
 

@@ -49,7 +49,8 @@ func Parse(d Dialect, body []byte, policyTokens int) (*Request, error) {
 
 // ParseUnder reads the body of a request. policyTokens is the accord's limit on an answer. Any error is an [*Error].
 func ParseUnder(rules wire.FieldRules, d Dialect, body []byte, policyTokens int) (*Request, error) {
-	q := &Request{Request: link.Request{Temperature: 1, TopP: 1}, prompt: newPromptBuilder(len(body))}
+	q := requests.Get().(*Request)
+	q.Temperature, q.TopP, q.prompt = 1, 1, newPromptBuilder(len(body))
 	r := NewReader(body)
 	r.rules, r.api = rules, d.api()
 	d.readRequest(r, q)

@@ -49,3 +49,11 @@ func Reuse(prompt []byte) {
 		promptMemory[class].Put(new(prompt[:0]))
 	}
 }
+
+var requests = sync.Pool{New: func() any { return new(Request) }} // all of them zero
+
+// Discard takes back q itself, though nothing that its fields refer to. Nobody may use q afterwards.
+func (q *Request) Discard() {
+	*q = Request{}
+	requests.Put(q)
+}

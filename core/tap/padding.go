@@ -58,7 +58,7 @@ type length struct {
 	before tally     // the connection's, at its first piece
 	began  time.Time // when that came
 	padded bool      // set with its last piece
-	noise  uint32    // likewise; see [conn.noise]
+	noise  uint32    // likewise; see [noiseFor]
 	tokens uint64    // likewise, under a schedule
 
 	// Once the answer has ended, these are guarded by session.mu.
@@ -120,13 +120,16 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 		room -= float64(bytes)
 		return uint32(bytes)
 	}
+	published, _ := c.session.relay.Published()
+	mayPad := c.padding.key != nil
 	roundUp := func(size uint64) { extra += take(wire.PowerOfTwo(size) - size) }
 	for i, x := range m.exchanges {
 		p, l := &m.frame.Pieces[i], &x.length
 		even := x.evenSize(p)
 		last := uint64(wire.Padded(even))
 		l.alone, filled = l.alone+last, filled+even
-		allowed := c.padding.key != nil && p.Finish.Complete() && c.padding.limiter.AllowN(now, 1)
+		mayPad = mayPad && (!p.Finish.Complete() || c.padding.limiter.AllowN(now, 1))
+		allowed := mayPad && p.Finish.Complete()
 		switch {
 		case c.padding.key == nil:
 		case !p.Finish.Complete() && (p.Size() < 1<<10 || x.isSeed() || x.streamed):
@@ -150,13 +153,13 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 			continue
 		}
 		if !allowed || !x.beganQuiet {
-			m.undelivered += c.noise(&c.padding.noised[0], uint64(x.size+p.Size()))
+			m.undelivered += noiseFor(&c.padding.noised[0], published, uint64(x.size+p.Size()))
 		}
 		if l.hold && (m.others || m.admitted > x.number) {
-			l.noise = take(c.noiseBytes(l))
+			l.noise = take(c.noiseBytes(l, published))
 			m.heldNoise += l.noise
 		} else if !allowed && (len(m.exchanges) > 1 || last < l.alone) {
-			noise += take(c.noiseBytes(l))
+			noise += take(c.noiseBytes(l, published))
 		}
 	}
 	if m.quiet {
@@ -168,10 +171,9 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 	return extra + noise
 }
 
-// noise returns a random amount by which to miscount an answer that ends beside others. Whoever made those could
+// noiseFor returns a random amount by which to miscount an answer that ends beside others. Whoever made those could
 // otherwise subtract them from a seal's totals. It hides every answer of its size in its epoch, so the rest get 0.
-func (c *conn) noise(noised *[65]uint64, size uint64) uint64 {
-	published, _ := c.session.relay.Published()
+func noiseFor(noised *[65]uint64, published, size uint64) uint64 {
 	class := bits.Len64(size)
 	if noised[class] > published {
 		return 0
@@ -180,8 +182,8 @@ func (c *conn) noise(noised *[65]uint64, size uint64) uint64 {
 	return rand.Uint64N(1 << class)
 }
 
-func (c *conn) noiseBytes(l *length) uint64 {
-	return c.noise(&c.padding.noised[1], max(l.alone, 1)-1) &^ 31
+func (c *conn) noiseBytes(l *length, published uint64) uint64 {
+	return noiseFor(&c.padding.noised[1], published, max(l.alone, 1)-1) &^ 31
 }
 
 // evenSize returns the size that a piece is recorded with. Log-probabilities hold their tokens' own bytes, so the sizes

@@ -132,7 +132,7 @@ func (x *exchange) abandon() {
 
 // noteSteering keeps the choices behind a stream's latest piece, which has been hashed.
 func (x *exchange) noteSteering(p *link.Piece) {
-	if x.steered != nil {
+	if x.steered != nil && !p.Finish.Complete() {
 		n := copy(x.steered[int(x.transcript.Extent().Metadata)-len(p.Metadata):], p.Metadata)
 		x.steered = append(x.steered, p.Metadata[n:]...)
 	}

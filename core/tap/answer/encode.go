@@ -2,7 +2,9 @@ package answer
 
 import (
 	"crypto/sha256"
+	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
@@ -55,16 +57,25 @@ func (m *meter) comment(b []byte, u wire.Usage, cached uint32) []byte {
 func (w *Writer) Bind(call *api.Call, a *wire.Accord) wire.Preamble {
 	p := wire.Preamble{Salt: call.Salt, Endpoint: call.Path}
 	if w.stream {
-		event := workspaces.Get().(*workspace)
-		defer workspaces.Put(event)
-		p.Failures = slices.Grow(p.Failures, 3)
-		for _, e := range [...]*openai.Error{openai.ErrUnavailable, openai.ErrSlow, openai.ErrOverAge} {
-			event.bytes = w.encoder.Failure(event.bytes[:0], e)
-			p.Failures = append(p.Failures, wire.FailureOf(event.bytes))
-		}
+		p.Failures = failuresOf(w.encoder)
 	}
 	w.bound, w.sent, w.preamble = true, link.NewSent(call.Body), p.Digest(a)
 	return p
+}
+
+// failures has the results of failuresOf, by the encoder's type, on which alone they depend.
+var failures sync.Map
+
+// failuresOf returns the error events that may follow a stream's receipt. The caller must not change them.
+func failuresOf(encoder openai.Encoder) (all []wire.Failure) {
+	if known, ok := failures.Load(reflect.TypeOf(encoder)); ok {
+		return known.([]wire.Failure)
+	}
+	for _, e := range [...]*openai.Error{openai.ErrUnavailable, openai.ErrSlow, openai.ErrOverAge} {
+		all = append(all, wire.FailureOf(encoder.Failure(nil, e)))
+	}
+	failures.Store(reflect.TypeOf(encoder), all)
+	return all
 }
 
 // A Part is a piece of an answer that has been encoded, and waits to be sent.
