@@ -211,6 +211,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [lazy-checkers](lazy-checkers.md) | What key do replayers hold, and who notices a checker that does not replay? | One derived from the checker's; each vote has a tag that the other two votes can check |
 | [traces-of-numbers](traces-of-numbers.md) | What showed that a checker replayed an embedding, a score or a count? | The lowest bits, which the answer left out, and the tokens' ids; now only for legacy exchanges |
 | [unknown-fields](unknown-fields.md) | How does a sealed tap keep up with clients? | An amendment names fields to drop, or to refuse with a code |
+| [todays-clients](todays-clients.md) | What keeps real agents from getting stuck on a link? | The words that each one knows, and a translation where it knows none |
+| [large-bodies](large-bodies.md) | How is a body of 32 MiB opened? | Whole, through limits that stretch with the accord |
 | [openings-without-text](openings-without-text.md) | What shows a replay at any precision, and what does a tap hash? | The opening has only a hash of the text, and the trace covers the text itself |
 | [cases](cases.md) | How does the office ask about a failure, and close it? | Signed statements about exact challenges. Closing changes no verdict, and any loss reddens |
 | [notes](notes.md) | Where do inspectors' notes live, and who can read them? | Encrypted and signed, in a set at each replica, outside the ledger. **That store was replaced by [facts](facts.md)** |

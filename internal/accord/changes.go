@@ -102,6 +102,13 @@ func Describe(before *wire.Accord, m *wire.Amendment) []string {
 	return describe(*before.Latest(), m.Terms, models, m.From)
 }
 
+// UpgradeForMaxBody is what to tell whoever raises max_body, or sets it above [EarlierMaxBody].
+const UpgradeForMaxBody = "Releases before 0.2.0 refuse an accord with this max_body. " +
+	"So every node needs a later one first, and so does each user of the Go package or of \"tapseal receipt\"."
+
+// EarlierMaxBody is the highest max_body that those releases take.
+const EarlierMaxBody = 8 << 20
+
 // describe adds all the other changes to what is said of the models.
 func describe(was, is wire.Terms, said []string, from uint64) []string {
 	for _, level := range []struct {
@@ -117,6 +124,10 @@ func describe(was, is wire.Terms, said []string, from uint64) []string {
 				"and none can go back to an earlier one.", from, level.name, level.is, level.who))
 		}
 	}
+	policyEffect := describeVolume(&was.Policy, &is.Policy)
+	if is.Policy.MaxBody > was.Policy.MaxBody {
+		policyEffect = strings.TrimSpace(policyEffect + " " + UpgradeForMaxBody)
+	}
 	said = append(said, describeNodes(was.Nodes, is.Nodes, from)...)
 	for _, part := range []struct {
 		name    string
@@ -127,7 +138,7 @@ func describe(was, is wire.Terms, said []string, from uint64) []string {
 		{"the release schedule", was.Policy.Schedule, is.Policy.Schedule, ""},
 		{"the treatment of unknown fields", was.Policy.Fields.Sorted(), is.Policy.Fields.Sorted(),
 			"Clients are not told of a dropped field, so drop only those that change no answer. Nothing stops."},
-		{"the policy", withoutTables(was.Policy), withoutTables(is.Policy), describeVolume(&was.Policy, &is.Policy)},
+		{"the policy", withoutTables(was.Policy), withoutTables(is.Policy), policyEffect},
 	} {
 		if d := differences(part.was, part.is); d != "" {
 			said = append(said, fmt.Sprintf("From epoch %d, %s changes: %s. %s", from, part.name, d, cmp.Or(part.effect, "Nothing stops.")))

@@ -30,6 +30,7 @@ func TestEachChangeIsDescribedWithWhatItInterrupts(t *testing.T) {
 		{func(t *wire.Terms) { t.Models = append(t.Models, nodetest.Model("big")) }, []string{"the model big is declared", "refused"}},
 		{func(t *wire.Terms) { t.Models = t.Models[1:] }, []string{"nano is withdrawn", "404"}},
 		{func(t *wire.Terms) { t.Policy.Probe.Duration = 77 * time.Second }, []string{"the policy changes: probe '1m17s' (was '"}},
+		{func(t *wire.Terms) { t.Policy.MaxBody++ }, []string{"max_body 33554433", "Releases before 0.2.0 refuse"}},
 		{func(t *wire.Terms) { t.Policy.Compute.Accelerators = 8 }, []string{"the declared compute changes: accelerators 8"}},
 		{func(t *wire.Terms) { t.Policy.Schedule.Budget = 5 }, []string{"the release schedule changes: budget 5"}},
 		{func(t *wire.Terms) { node(t, "tap-0").Addr = "new:1" }, []string{"tap-0 gets addr 'new:1' (was ", "its link serves nothing"}},

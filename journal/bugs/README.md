@@ -759,6 +759,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
 - [A client took the model's own text for the work of a tool that was dropped](dropped-tool-is-depended-on.md)
 - [Anthropic's tool runner, and Codex with only a base URL, got status 400](todays-clients-send-new-fields.md)
+- [A PDF, a picture, a goal or a compaction ended an agent's conversation for good](agents-stuck-for-good.md)
+- [Five pictures ended a Codex thread](five-pictures-end-a-thread.md)
+- [Four large bodies took every vault to 2 GiB](large-openings-fill-the-vaults-memory.md)
 - [Responses and Messages lacked members that their schemas require](responses-lack-required-members.md)
 - [On vLLM, a chat reported half a call as whole](stopped-call-is-whole-in-a-chat.md)
 - [A call that a stop sequence had cut was reported as `tool_use`](stopped-call-looks-whole.md)

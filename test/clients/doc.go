@@ -7,5 +7,6 @@
 //
 //	TAPSEAL_LONG=1 go test -v -run QuickStarts ./test/clients
 //
-// Codex, guidellm and LiteLLM's router are run as whole programs, in long tests. guidellm needs TAPSEAL_VLLM, for torch.
+// Codex, Claude Code, guidellm and LiteLLM's router are run as whole programs, in long tests. guidellm needs TAPSEAL_VLLM, for
+// torch. "bash .ci/long agents" takes the first two through each of their tools, with the scripted engine of engine_test.go.
 package clients
