@@ -1,0 +1,41 @@
+# Bodies of 32 MiB
+
+**The problem.** [Five pictures ended a Codex thread](bugs/five-pictures-end-a-thread.md), since no accord could allow over 8 MiB. To take more is easy. But a request that is served must be opened if it is drawn, and the draw by work nearly always finds one so large.
+Its opening is one message from a vault to a tap, on to the replicas, and to each checker. It would not have passed these:
+
+| Limit | Was | What would have happened |
+|---|---|---|
+| A caller's quota at a tap or a replica | 42 MiB | The server stops reading halfway, for good |
+| The largest blob that a checker believes in | 25 MiB | No verdict |
+| A checker's memory for blobs | 50 MiB | One slow replay holds up all others |
+| A message, for the copy of a drawn case | 64 MiB | A mismatch is kept on one disk only |
+| The time that a tap has to take an opening | At most the deadline | On a slow network every attempt is given up |
+
+## Options
+
+| Option | Against |
+|---|---|
+| Raise each constant for the largest accord | An accord of 8 MiB would lose its bounds: each vault could hold 162 MiB of a tap's memory, and not 42 |
+| Send openings in parts | Not built. It bounds the quotas, but a tap must still hold the whole to check it before any byte leaves, and a checker to replay it. A reveal would name several blobs, and their order is one more way to signal |
+| Open a picture by its hash | A replay needs the picture |
+| **Count bytes by a weight that falls as `max_body` rises** | Chosen. `Accord.OpeningWeight` is the one rule. Each limit holds as many of the largest openings as before, and for an accord of 8 MiB nothing changes |
+
+**An amendment can only raise it.** An exchange outlives epochs, and a follow-up opens text long afterwards. With a limit that never falls, the latest terms bound every opening, and nobody has to know under which an exchange was admitted. Taps admit by the terms in force.
+The ceiling is 64 MiB, where an opening is still one message of under 96.
+
+**The cost.** A lying replica can hold a checker's call for three minutes, and not two. Earlier releases refuse such an accord, so `accord assemble` and `propose` say who must upgrade.
+
+## Memory
+
+We first took the bounds on messages for bounds on memory. But an opening is copied at each step, [and that was most of it](bugs/large-openings-fill-the-vaults-memory.md).
+These are the peak resident MiB of the worst of nine vaults, with all nodes on three busy cores. Each is one run, of requests sent one after another.
+
+| Change | 1 body | 4 | 14 |
+|---|---|---|---|
+| None | 1,170 | 2,600 | |
+| A vault with a large opening is not taken for dead; a large case goes to one keeper at a time; four copies fewer | 522 | 985 | 1,695 |
+| The server's side keeps large messages out of gRPC's pool | | | 1,825 |
+| **And the client's side** | | | **1,024** |
+
+The first row's changes were not measured apart. They also took the openings of four bodies from 28 to about one each.
+In the last run the tap took 385, replicas 586, gateways 528 and checkers 885. A heap profile showed 230 MiB in use, so much of the rest is the collector's headroom. We left that, since it is set for speed.
