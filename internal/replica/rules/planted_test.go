@@ -37,7 +37,7 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 		{"leave out a reported lane", reasons, "l.Size > 0 && l.Lane.Number > s.LatestLane(l.Lane.Tap)", "false"},
 		{"take reports from half", reasons, "n < a.Majority() || n != len(s.Reports)", "n < a.Majority()-1 || n != len(s.Reports)"},
 		{"take an old epoch's reports", reasons, "r.Epoch != s.Epoch || r.Previous != s.Previous", "false"},
-		{"seal a closed lane again", "../../../evidence/follows.go", "id.Number != last[id.Tap]", "false"},
+		{"seal a closed lane again", "../../../evidence/follows.go", "id.Number != last[id.Tap]+1", "false"},
 		{"convict on a bare majority of three", "../../../evidence/noninclusion.go", "a.Majority() + 2", "a.Majority() + 1"},
 		{"cosign twice", "slots.go", "before != nil && before.Value != e.Value", "before != nil && false"},
 		{"endorse unchecked", "slots.go", "err = s.checkSeal(d.Seal)", "err = evidence.CheckFollows(d.Seal, s.Seal(s.LastSealed()))"},
