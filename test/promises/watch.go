@@ -290,17 +290,28 @@ func (r *run) checkFindings(ctx context.Context) {
 	}
 }
 
+// A calm waits for the soak's own audit. So the timeline shows each step of that which takes longer than noteworthy.
+const noteworthy = 5 * time.Second
+
 // audit exports and checks the bundle of a closed epoch, and reports whether it could be had.
 func (r *run) audit(ctx context.Context, n uint64) bool {
 	asked, file := time.Now(), filepath.Join(r.Dir, fmt.Sprintf("epoch-%d-%d.bundle", n, rand.Uint32()))
 	ctx, cancel := context.WithTimeout(ctx, commandLimit)
 	defer cancel()
-	if _, _, exit := r.rig.Ask(ctx, nil, "export", "--dir", r.Dir, "--epoch", fmt.Sprint(n), "--out", file); exit != 0 {
+	_, stderr, exit := r.rig.Ask(ctx, nil, "export", "--dir", r.Dir, "--epoch", fmt.Sprint(n), "--out", file)
+	exported := time.Now()
+	if exported.Sub(asked) > noteworthy {
+		r.note("exporting epoch %d took %v, and ended with status %d: %.200s", n, exported.Sub(asked), exit, bytes.TrimSpace(stderr))
+	}
+	if exit != 0 {
 		return false
 	}
 	data, _ := os.ReadFile(file)
 	if r.checkBundle(asked, n, file, data) {
 		os.Remove(file)
+	}
+	if took := time.Since(exported); took > noteworthy {
+		r.note("the soak itself took %v to check epoch %d", took, n)
 	}
 	return true
 }
