@@ -46,14 +46,16 @@ The event follows from a stream's admission and its client, so the operator gain
 
 ## Node and HTTP/2
 
-Node 26's `fetch` offers HTTP/2, and has two faults there that it lacks over HTTP/1.1.
+Node 26's `fetch` offers HTTP/2, and does worse there than over HTTP/1.1.
 
 | | HTTP/2 | HTTP/1.1 |
 |---|---|---|
-| An unstreamed answer takes over 300 s | [It ignores interim responses](bugs/long-unstreamed-answer-times-out.md), and gives up | It waits |
+| An unstreamed answer takes over 300 s | [It ignores interim responses](bugs/long-unstreamed-answer-times-out.md), and gives up | It waits with undici 8.10, but not with 8.14 |
 | Two taps drain in turn, under 16 busy loops | 1 of 6,557 requests failed, in 10 drains | None of 7,973, in 20 |
 
-Each is one run of `TestNodeLosesNoRequestWhileTapsRestartInTurn`. The failed request was queued in Node when GOAWAY arrived, and `fetch` never sends a body twice. So no order of frames avoids it.
+The second row is one run each of `TestNodeLosesNoRequestWhileTapsRestartInTurn`. Node could not send that request's headers, probably since GOAWAY had just arrived, and `fetch` never sends a body twice.
+
+We expected HTTP/1.1 to mend the first row too. A real run with Node 26.15 still gave up at 300 s: its parser no longer restarts the timer at an interim response, and only a final status does. That status would have to go before the receipt exists, so no design of the tap's mends it.
 
 Node lists HTTP/1.1 first in its handshake, and TLS servers usually go by their own order.
 

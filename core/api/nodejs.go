@@ -11,7 +11,7 @@ var nodeSuites = []uint16{
 }
 
 // sparingNode returns a GetConfigForClient that calls check, and gives Node's fetch HTTP/1.1 if it lists that first. Over
-// HTTP/2 its timer ignores interim responses, and it loses requests in a drain: see journal/todays-clients.md.
+// HTTP/2 it loses requests in a drain, and no version's timer counts interim responses: see journal/todays-clients.md.
 func sparingNode(config *tls.Config, check func(*tls.ClientHelloInfo) error) func(*tls.ClientHelloInfo) (*tls.Config, error) {
 	older := config.Clone()
 	older.NextProtos = []string{"http/1.1"}

@@ -17,9 +17,11 @@ No release had that. The connection must now have named a protocol in its TLS ha
 | Node, and its undici | HTTP/1.1 | HTTP/2 |
 |---|---|---|
 | 20, with 6.24 | Waits | Does not offer it |
+| 24, with 7.30 | Waits | Does not offer it |
 | 26, with 8.10 | Waits | **Gives up** |
+| 26.15, with 8.14 | **Gives up** | Not tried |
 
 Over HTTP/2 undici uses the stream's own timer. By Node's source, of the frames that a server may send, only DATA and an obsolete PRIORITY restart that. DATA must follow the status and the headers.
-The receipt would then have to be a trailer, which `fetch` cannot read, and a refusal could have no status. But Node lists HTTP/1.1 first in its handshake, and [now gets it](../todays-clients.md#node-and-http2). Behind a proxy that ends TLS, [the guide](../../docs/use/clients.md) says to stream such answers.
+The receipt would then have to be a trailer, which `fetch` cannot read, and a refusal could have no status. Node [now gets HTTP/1.1](../todays-clients.md#node-and-http2), but since undici 8.14 only a final status restarts that timer too. So [the guide](../../docs/use/clients.md) says to stream such answers.
 
 **Test.** `TestOnlyADirectFetchHearsEveryFourMinutesThatItsAnswerIsBeingMade`.

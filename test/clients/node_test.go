@@ -23,10 +23,12 @@ import (
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
-// This file tests the fetch of Node 26, which offers HTTP/2, and on which the JavaScript libraries are built.
+// This file tests Node's fetch, on which the JavaScript libraries are built. That of Node 26 offers HTTP/2.
 
+// This needs Node 24: see docs/limits.md.
 func TestNodeWaitsForASlowUnstreamedAnswer(t *testing.T) {
 	d := newDesk(t, new(scriptedEngine))
+	d.packages = harness.InstallPackages(t, "testdata")
 	// A gateway waits that long only for the first token of a long prompt.
 	body := fmt.Sprintf(`{"model":%q,"messages":[{"role":"user","content":%q}]}`, scriptedModel, task+strings.Repeat(" ", 64<<10))
 	const script = `fetch(process.argv[1], {method: "POST", body: process.argv[2]}).then((r) => r.text()).then(console.log)`
