@@ -71,7 +71,7 @@ func (g *gateway) awaitRound(atNextStart bool) round {
 		rs.textRate, rs.text, rs.counted = float64(text-rs.text)/span.Seconds(), text, now
 	}
 	r := rs.choose(now)
-	g.retention.SetShortRounds(r.length == shortRound)
+	g.retention.SetLargeRound(r.forLargeRequests())
 	r.least = shortRound * time.Duration(link.FrameWeight(a.Limits().Schedule))
 	step := r.length
 	if r.least > shortRound { // A link's rounds then begin at other times than the gateway's.
@@ -114,6 +114,15 @@ func (r round) lengthFor(queue time.Duration) time.Duration {
 		length *= 2
 	}
 	return length
+}
+
+// forLargeRequests returns how often their shards should leave. In short rounds processor time is being spent to save delay.
+// In others they leave once, so that the vaults sync no more often for them than for frames.
+func (r round) forLargeRequests() time.Duration {
+	if r.length == shortRound {
+		return shortRound / 4
+	}
+	return min(r.length, longRound)
 }
 
 // sendsEarly reports whether a frame should go to the tap before it is confirmed. That costs both ends a wake-up, and the

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,9 +18,9 @@ type flushing struct {
 	flushTimer *time.Timer  // ends that wait
 	timerMade  sync.Once
 
-	shortRounds atomic.Bool
-	largeDue    atomic.Bool               // see flushLarge
-	largeSent   atomic.Pointer[time.Time] // when flushLarge last sent shards
+	largeEvery atomic.Int64              // see SetLargeRound
+	largeDue   atomic.Bool               // see flushLarge
+	largeSent  atomic.Pointer[time.Time] // when flushLarge last sent shards
 }
 
 // Gather notes that some frames are about to be encoded, and returns the function to call when their shards are queued.
@@ -44,13 +45,13 @@ func (c *Client) flushFrames() {
 	c.Flush()
 }
 
-// largeRound is how often the shards of large requests are sent. Engines read the prompts meanwhile, so answers
-// seldom wait for that. Gateways whose clocks agree share the vaults' syncs, midway between those of their frames.
+// largeRound holds until SetLargeRound is called.
 const largeRound = 4 * time.Millisecond
 
-// SetShortRounds says whether the gateway is spending processor time to save delay. Large requests then wait only a quarter of
-// a largeRound.
-func (c *Client) SetShortRounds(short bool) { c.shortRounds.Store(short) }
+// SetLargeRound says how often the shards of large requests are sent. Engines read the prompts meanwhile, so answers
+// seldom wait for that. Gateways whose clocks agree share the vaults' syncs, midway between those of frames whose rounds
+// are as long.
+func (c *Client) SetLargeRound(length time.Duration) { c.largeEvery.Store(int64(length)) }
 
 // flushLarge has the queued shards of large requests sent in the next round. If it has sent none for a whole
 // round, there are too few to wait for, and they go at once: see journal/agents-tail.md.
@@ -59,10 +60,7 @@ func (c *Client) flushLarge() {
 		return
 	}
 	go func() {
-		round := largeRound
-		if c.shortRounds.Load() {
-			round /= 4
-		}
+		round := cmp.Or(time.Duration(c.largeEvery.Load()), largeRound)
 		if last := c.largeSent.Load(); last != nil && time.Since(*last) < round {
 			sleep.Precisely(round - (time.Duration(time.Now().UnixNano())+round/2)%round)
 		}
