@@ -39,3 +39,8 @@ These are the peak resident MiB of the worst of nine vaults, with all nodes on t
 
 The first row's changes were not measured apart. They also took the openings of four bodies from 28 to about one each.
 In the last run the tap took 385, replicas 586, gateways 528 and checkers 885. A heap profile showed 230 MiB in use, so much of the rest is the collector's headroom. We left that, since it is set for speed.
+
+## Chats beside such bodies
+
+`TAPSEAL_LONG=1 go test -v ./test/clients -run ChatsBeside` sends 200 chats a second, and a body of 32 MiB every two seconds, through one link. It wants the first token within 25 ms at p99, and needs 16 cores.
+**It has not yet run on so many.** With the whole cluster on three busy cores, p99 was 41 ms alone and 343 beside the bodies, which shows only that those cores were full. No chat failed.
