@@ -2,7 +2,6 @@ package wire
 
 import (
 	"crypto/sha256"
-	"encoding"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -48,7 +47,7 @@ func NodeHash(left, right Hash) Hash {
 	copy(b[33:], right[:])
 	h := sha256.New()
 	h.Write(b[:])
-	_, _ = h.(encoding.BinaryAppender).AppendBinary(b[:0]) // cannot fail
+	_, _ = h.(interface{ AppendBinary([]byte) ([]byte, error) }).AppendBinary(b[:0]) // cannot fail
 	return Hash(b[magic:])
 }
 
