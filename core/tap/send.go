@@ -136,10 +136,8 @@ func (c *conn) send(now time.Time, withSlice bool) (more bool) {
 	out.msg.CommitUs = uint32(c.commitWait.get().Microseconds())
 	s.mu.Unlock()
 
-	if earliest := now.Add(-2 * batchInterval); out.due.Before(earliest) { // The server's loops may flush together.
-		out.due = earliest
-	}
-	out.due = out.due.Add(batchInterval)
+	// The server's loops may flush together. Slices do not wait until they are due, and must not run up a debt.
+	out.due = now.Add(min(max(out.due.Sub(now), -2*batchInterval), 0) + batchInterval)
 	out.msg.Times = c.times.take(out.msg.Times)
 	out.head, _ = proto.MarshalOptions{}.MarshalAppend(out.head[:0], &out.msg) // It has no string, and so cannot fail.
 	out.data, out.slice = canon.Append(out.data, out.batch.Code), out.slice[:0]
