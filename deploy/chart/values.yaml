@@ -79,6 +79,7 @@ roles:
     manualRestart: true # its link is down meanwhile, which counts against the link's budgets
   vault:
     storage: 500Gi
+    requests: {cpu: 500m, memory: 2Gi} # opening the largest requests takes over 1 GiB
     ownMachine: true # the stored data can bear the loss of three vaults, however many machines those are on
   office:
     port: 0

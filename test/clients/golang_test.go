@@ -25,7 +25,7 @@ const (
 	followUp        = "Tell me about mountain."
 	weatherQuestion = "What is the weather in Oslo?"
 	eventText       = "Alice and Bob are going to a science fair on Friday."
-	image           = "data:image/png;base64,iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mP8z8BQDwAEhQGAhKmMIQAAAABJRU5ErkJggg=="
+	picture         = "data:image/png;base64,iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mP8z8BQDwAEhQGAhKmMIQAAAABJRU5ErkJggg=="
 )
 
 // citySchema serves for both the tool's parameters and the structured output.
@@ -86,7 +86,7 @@ func chatQuickStart(ctx context.Context, client *openai.Client, model, name stri
 	case "image":
 		params.Messages[0] = openai.UserMessage([]openai.ChatCompletionContentPartUnionParam{
 			openai.TextContentPart("What is in this image?"),
-			openai.ImageContentPart(openai.ChatCompletionContentPartImageImageURLParam{URL: image}),
+			openai.ImageContentPart(openai.ChatCompletionContentPartImageImageURLParam{URL: picture}),
 		})
 	case "reasoning":
 		params.ReasoningEffort = shared.ReasoningEffortMedium
@@ -155,7 +155,7 @@ func responsesQuickStart(ctx context.Context, client *openai.Client, model, name
 	case "image":
 		*input = append(*input, responses.ResponseInputItemParamOfMessage(responses.ResponseInputMessageContentListParam{
 			responses.ResponseInputContentParamOfInputText("What is in this image?"),
-			{OfInputImage: &responses.ResponseInputImageParam{ImageURL: openai.String(image), Detail: "auto"}},
+			{OfInputImage: &responses.ResponseInputImageParam{ImageURL: openai.String(picture), Detail: "auto"}},
 		}, responses.EasyInputMessageRoleUser))
 	case "reasoning":
 		params.Reasoning.Effort = shared.ReasoningEffortMedium
