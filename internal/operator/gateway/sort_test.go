@@ -27,3 +27,17 @@ func TestSortingKeepsEveryPiece(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkSorting takes a paced link's frames: a fifth of 5,000 open answers, in the order of no engine in particular.
+func BenchmarkSorting(b *testing.B) {
+	var frames [64][]link.Piece
+	for i := range frames {
+		for _, number := range rand.Perm(8000)[:1000] {
+			frames[i] = append(frames[i], link.Piece{Exchange: uint64(number)})
+		}
+	}
+	var s pieceSorter
+	for i := 0; b.Loop(); i++ {
+		s.sorted(frames[i%len(frames)])
+	}
+}
