@@ -13,8 +13,8 @@ import (
 )
 
 // Frames are compressed by package squeeze, whose words suit their tokens. For prompts zstd is a tenth better on prose and a
-// third on code, but takes four times as long, so a busy gateway does without it where it can. Segments of data format 5 and
-// earlier may be in DEFLATE too. See journal/compression.md.
+// third on code, but takes three or four times as long, so a busy gateway does without it where it can. Segments of data format 5 and
+// earlier may be in DEFLATE too. See journal/numbered-words.md.
 
 // quietRate is the bytes of text a second below which a gateway is quiet: about 200 requests a second. From there on, zstd would
 // take a fortieth of a core or more, and hold up frames.

@@ -1,5 +1,5 @@
 // Package squeeze is the compression of frames, and of a busy gateway's prompts. It is about as good as DEFLATE's fastest
-// level on prose, and three times as fast. See journal/compression.md.
+// level on prose, and three times as fast. See journal/numbered-words.md.
 //
 // It cuts text into words, and numbers each word when it first appears. A word that comes again is written as its number, or
 // in a bit or two if it follows the same word as it did last time. That takes a few dozen instructions for a word, and no
