@@ -62,6 +62,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [batching](batching.md) | How long may a frame wait to fill? | A little longer than the vaults take over one. **Replaced by [rounds](rounds.md)** |
 | [rounds](rounds.md) | Should frames leave by the clock, or as soon as they can? | By the clock: every 8 ms, or 4 if the links are few. **[intake](intake.md) widened that** |
 | [rounds-by-load](rounds-by-load.md) | How long should a round be, and which loop flushes it? | 4 ms, unless something is behind or the vaults are near; one loop, with large frames aside |
+| [gateway-account](gateway-account.md) | Where does the time of gateways and vaults go, and what stands in the way? | Compression, reading, and nine writes and syncs in each round; a sixth of it went |
+| [numbered-words](numbered-words.md) | What is cheaper than searching for matches? | A dictionary of words, which is better on prose and worse on code |
 | [compression](compression.md) | What is the cheapest coding within the vaults' limit? | Our own, which looks for matches only where words begin; on a busy machine only instructions count |
 | [tap-loops](tap-loops.md) | How does a tap pass nothing between goroutines, and hash while the vaults sync? | Whoever has an event does all its work; one frame is hashed ahead, and copied back if it is lost |
 | [paired-hashes](paired-hashes.md) | Can a token's hashing be cheaper, with the same formats? | Two at a time take 450 ns, not 1,040. Not shipped: it needs assembly in the tap |

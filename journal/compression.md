@@ -1,5 +1,7 @@
 # A cheaper compression
 
+[A coder that numbers words](numbered-words.md) has since replaced this one, which is in `experiments/matches`.
+
 ## The problem
 
 At 20,000 requests a second, DEFLATE was 52 µs of a gateway's 278 for each request, and the largest cost of the audit's own. At 500 a second, zstd was 36% of a gateway's time, mostly in waiting for its tables. The vaults may hold 0.75 for each new byte, and held 0.74.

@@ -35,7 +35,7 @@ Each link also keeps a goroutine that sends to its tap. We had meant to send fro
 |---|---|
 | Long whenever a gateway has over two busy links | Not built. It would have given a fleet 8 ms as before, and only the benchmark `distance`, which loads one link, 4 |
 | **The same, but only if the vaults answer within 2 ms** | Chosen. The delay can then be spared |
-| 16 ms for a light load | At 500 a second the four roles took 1.9 cores and not 2.3 to 2.4. But the median went from 10 to 14, and the p99 from 16 to 24. Taken back, since the aim of 1.2 added cores was still far off |
+| 16 ms for a light load | At 500 a second the four roles took 1.9 cores and not 2.3 to 2.4. But the median went from 10 to 14, and the p99 from 16 to 24. Taken back, since the aim of 1.2 added cores was still far off. It is in `experiments/rounds` |
 | Longer as soon as a queue is as long as a round | Too eager. A calm link in `distance` had 210 to 240 frames a second and not 250, probably since a tap's report of one stall counted for a second. At 40,000 a second rounds stayed near 8 ms, whether we set 4, 6 or 8, and were at times 16 |
 | **From one and a half rounds, after averaging again** | Chosen |
 | **6 ms under a heavy load** | Chosen: see below |

@@ -672,6 +672,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The tap's server: overload and drains
 
+- [A link that carried large prompts then stood still](slices-ran-up-a-wait.md)
 - [The operator's status called the ledger well while it had stopped every link](status-hid-a-stopped-ledger.md)
 - [Behind nginx, a restarted tap refused its first requests](starting-tap-refuses-behind-nginx.md)
 - [A draining tap reset the connections that came as its port closed](closing-port-resets-connections.md)

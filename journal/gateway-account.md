@@ -1,0 +1,96 @@
+# Where the time of gateways and vaults goes
+
+**The problem.** [At 40,000 chats a second](the-new-path-timed.md) a gateway added about 98 µs to the stand-in model's 105, and the vaults took 42. To be as cheap as nginx, the two had to lose about 70. They have lost about 37.
+
+## The account
+
+Profiles are `perf`'s, from five cores of a busy Xeon VM. Eight links took 8,000 requests a second in rounds of 28 ms, which gives the frames of 40,000. Each is scaled so that the stand-in takes 105 µs, so the rows are estimates. "Least" is one pass over the bytes at the speeds that we measured for each step alone, and a system call for each message.
+
+| A gateway, µs a request | `c89c0074` | Now | Least |
+|---|---|---|---|
+| Compression | 35 | 26 | 11 |
+| Reading the tap's messages: the kernel, TLS, three copies | 14 | 8 | 4 |
+| Decoding, admitting and starting a request | 12 | 8 | 2 |
+| The engine's output into a frame; its columns; its encoding for the tap | 6 | 6 | 2 |
+| Encryption and the erasure code | 4 | 2 | 1 |
+| Nine messages to the vaults, and their answers | 8 | 8 | 3 |
+| Sending frames to the tap | 4 | 3 | 1.5 |
+| The scheduler and the collector | 11 | 5 | 0 |
+| The request log, which is new | | 6 | |
+| The rest | 10 | 5 | |
+| **All** | **104** | **77** | **25** |
+
+The second profile was taken with no core idle, which flatters reading and the scheduler. Chunking is under 1 µs, since few chats are long enough, and gRPC is not on the path. A request allocates 13 KB in 20 objects, of which its prompt and its shards are half.
+
+| A vault, in rounds of 6 to 8 ms with a fifth of the bytes | Share | Least |
+|---|---|---|
+| The sync: data, inode and flush, and a check that the folder is in place | 16% | 12% |
+| Writing, masking and indexing | 15% | 5% |
+| Reading and checking shards | 12% | 5% |
+| Answering, and waiting for the next message | 14% | 6% |
+| Inventories, with their gRPC | 19% | |
+| The scrub | 7% | |
+| Pruning, and saving indexes | 6% | |
+| The runtime, and the rest | 11% | |
+
+A paced chat has 211 tokens. With 800 a second on one link, at `c89c0074`:
+
+| µs a token | | Since |
+|---|---|---|
+| The stand-in | 1.4 | |
+| Compression, mostly zstd's cache misses | 0.9 | zstd is gone from this load |
+| From the engine into a frame: three cache misses and a lock | 0.4 | |
+| Sorting, columns, tails and the tap's encoding | 0.4 | Sorting takes 35 ns, from 80 |
+| Messages and wake-ups, at 840 µs a frame | 0.9 | A lone link's flush needs no goroutine |
+| Reading requests, and the rest | 0.3 | |
+| The vaults, nearly all for each frame | 2.5 | |
+
+## What each change gains
+
+
+## What lost
+
+These are from the same kind of machine, in trials with under half a core stolen. Differences under 5 µs in a gateway, or 5 ms at p99, are noise. The patches are in `experiments/rounds`.
+
+| At 40,000 a second | Gateway, µs | Vaults | A vault's syncs a second | First token: median, p99 |
+|---|---|---|---|---|
+| As it was then | 174, 182 | 36, 40 | 218, 256 | 13.9, 25; 15.8, 34 |
+| A flush waits 2.5 ms for the slowest link, and a vault 2 for the other gateway | 170 | 34 | 181 | 14.6, 29 |
+| A gateway collects its garbage a third as often | 169, 180 | 36, 39 | | 13.8, 28; 15.1, 33 |
+| It looks for the vaults' answers only every 0.4 ms | 172 | 35 | | 14.1, 31 |
+| Those three together | 172 | 33 | 190 | 13.9, 30 |
+| Eight threads in a gateway, not 17 | 172 | 38 | | 14.1, 30 |
+| Later: rounds of 6 ms | 169, 163 | 37, 36 | 210, 217 | 15.9, 37; 14.2, 27 |
+| Rounds of 8 ms | 161, 168 | 35, 35 | 177, 177 | 16.4, 28; 16.4, 28 |
+
+One sync for the whole round does save a vault 2 or 3 µs. But the delay has no room for its wait.
+
+Rounds of 16 ms only for a queue that has lasted 250 ms changed nothing on a starved host: 47% of the time was in such rounds, against 45%.
+
+With nine C threads that each wrote 55 KB every 6 ms, the eighth sync came after 1.0 ms for appends, and 0.8 with `fallocate` and `O_DIRECT`. They took 105 µs and 60. That would save 2 µs a request, and only until files are reused.
+
+## Where retaining's time goes
+
+At 40,000 a second, on the busiest link, from the flush:
+
+| ms | Median | 90% | 99% |
+|---|---|---|---|
+| The shards have left, and the frame is encoded for the tap | 1.3 | 2.3 | 4.8 |
+| The eighth vault has answered | 4.1 | 6.5 | 9.6 |
+
+The nine syncs themselves take about 1. The busiest link is the last to be encoded, and so often waits behind a sync that the others began. Each of the five or so wake-ups on the way waits about 0.1 ms for a core.
+
+The slowest 1% of requests took 31 ms against a mean of 14, and every stage was about twice as long: 5.4 in the tap, 4.4 on the link, 5.7 for the round, 8.5 for the vaults and 4.3 for the commit. Most were on the busiest link, in two tenths of a second. So the tail is a burst that fills the machine, and no longer one step.
+
+It was one step before: that link's receiving goroutine also compressed its prompts, and waited for each flush to leave the segment.
+
+On the busiest link of `distance`, encoding takes 0.5 ms at the median and 3.3 at p99, and retaining 5.4 and 12. The tail there follows the tap's queue, and the stalls of the link's own host.
+
+## Under faults, and agents
+
+
+## What stands in the way
+
+- **A gateway has no large item left but compression.** The other 50 µs are a dozen steps of 2 to 8, and five ways to save wake-ups or collections each gained less than the noise.
+- **Every round costs nine messages and nine syncs,** whatever its size. That is a third of a vault at 40,000 a second (rounds of 8 ms with one sync each took 31 µs), and most of it on a fleet. Fewer vaults for a frame need a dearer code, which the storage target forbids. What could halve it is a log in four copies for the last few seconds, from which whole segments are coded later. That changes repair, pruning and the reader, and we did not build it.
+- **A third of a vault is upkeep,** whose pace is set by promises: how old its knowledge of its peers may be, and how soon damage is found.
