@@ -65,7 +65,7 @@ These are from the same kind of machine, in trials with under half a core stolen
 
 One sync for the whole round does save a vault 2 or 3 µs. But the delay has no room for its wait.
 
-Rounds of 16 ms only for a queue that has lasted 250 ms changed nothing on a starved host: 47% of the time was in such rounds, against 45%.
+Rounds of 16 ms only for a queue that has lasted 250 ms changed nothing on a starved host: 47% of the time was in such rounds, against 45%. But a trace from a fleet showed a gateway whose vaults answered in 4 ms, and whose rounds took 16 for most of a second, and then 8 for another. So those of 16 ms now end an eighth of a second after their queue. Only a fleet has such lone episodes, and we have not timed that by itself.
 
 With nine C threads that each wrote 55 KB every 6 ms, the eighth sync came after 1.0 ms for appends, and 0.8 with `fallocate` and `O_DIRECT`. They took 105 µs and 60. That would save 2 µs a request, and only until files are reused.
 

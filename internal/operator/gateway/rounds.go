@@ -94,7 +94,7 @@ func (rs *rounds) choose(now time.Time) round {
 		r.length = longRound
 	}
 	quickest, excess := rs.vaults.read()
-	r.length = rs.length.next(now, r.lengthFor(excess))
+	r.length = rs.length.next(now, r.lengthFor(excess), rs.links)
 	if r.length == shortRound && rs.busyLinks > fewLinks && quickest < shortRound/2 {
 		r.length, r.thrifty = longRound, true
 		if rs.textRate > heavyRate {
@@ -132,20 +132,26 @@ func (r round) sendsEarly(pieces, size int) bool {
 	return weight > 512<<10 || weight > 2*largeFlush && !r.thrifty
 }
 
-// A roundLength grows at once, and shrinks by half after each settling time in which it was longer than needed.
+// A roundLength grows at once, and shrinks by half after each settling time in which it was longer than needed. Unless links
+// are very many, the longest round saves little and costs much delay, and mostly follows a stall. So it settles sooner.
 type roundLength struct {
 	length time.Duration
-	until  time.Time
+	needed time.Time // when that length last was, or when it became the length
 }
 
-func (l *roundLength) next(now time.Time, needed time.Duration) time.Duration {
-	for l.length > needed && now.After(l.until) {
-		l.length, l.until = l.length/2, l.until.Add(settling)
+func (l *roundLength) next(now time.Time, needed time.Duration, links int) time.Duration {
+	for l.length > needed {
+		lasts := settling
+		if l.length > longRound && links <= mostLinks {
+			lasts /= 8
+		}
+		if now.Sub(l.needed) <= lasts {
+			return l.length
+		}
+		l.length, l.needed = l.length/2, l.needed.Add(lasts)
 	}
-	if needed >= l.length {
-		l.length, l.until = needed, now.Add(settling)
-	}
-	return l.length
+	l.length, l.needed = needed, now
+	return needed
 }
 
 // smoothed adds a sample to a moving average. One stall moves it little, since that is over before a longer round could help.

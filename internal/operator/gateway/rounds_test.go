@@ -89,6 +89,19 @@ func TestRoundsGrowSoonButNotForOneStall(t *testing.T) {
 	}
 }
 
+func TestTheLongestRoundsEndSoonAfterTheirQueue(t *testing.T) {
+	for links, want := range map[int]time.Duration{mostLinks: longRound, 2 * mostLinks: 4 * longRound} {
+		rs, now := rounds{links: links}, time.Unix(1e9, 0)
+		live(&rs, &now, 4*ms, time.Second)
+		if got := live(&rs, &now, 40*ms, 300*ms); got <= longRound {
+			t.Fatalf("with %d links and a queue, rounds last %v", links, got)
+		}
+		if got := live(&rs, &now, 4*ms, settling/2); got != want {
+			t.Errorf("with %d links, rounds last %v after the queue, want %v", links, got, want)
+		}
+	}
+}
+
 func TestATapsQueueAndItsReplicasLengthenItsRoundsForASecond(t *testing.T) {
 	for name, m := range map[string]*linkpb.Message{"tap": {BehindUs: 7000, CommitUs: 30_000}, "replicas": {CommitUs: 37_000}} {
 		var lag tapLag
