@@ -28,6 +28,8 @@ The finding then says that answers *may* be lost, since nothing can show where t
 **A mistake.** The writer's own clock had come to notice a hung disk, in place of a timer in each wait. So a wait for the copy could outlast its lane, and the tap would then have stopped noting how far its later lanes were committed. Reading the code found that, and `TestNoWaitOutlastsItsLane` failed before the fix.
 
 **What it gains.** `tapseal bench --distance --rate 60 --fault tap-disk`, on four cores of a busy machine, had a p99 of 73 ms for the first token, and 121 ms at most.
+On a quiet VM of 32 AMD EPYC cores, three runs of `--rate 200 --interrupt` side by side, on ten cores each, had a p99 of 34, 36 and 37 ms, and at most 130, 132 and 131. None was lost. Every open stream pauses once, when the disk turns slow, so 87 to 91 ms were added at p99 to the worst of the other delays.
+Two more runs on four busy cores had 160 and 1,170 ms. We did not find the cause of the second, and it has not come back.
 
 **Tests.** `TestAnswersThatATapGaveWithoutItsDiskAreNeverLostInSilence` has the cheat, and two honest cases. The explorer now hangs and fills taps' disks, and the soak slows them.
 The simulated disk had synced a tap's file twice for each `Sync`, once for its name. It now does that only the first time, as a real one does. Otherwise `TestAnswersWaitForTheTapsDiskUnlessItHangs`, which is unchanged, had syncs of 200 ms where it asks for 100.

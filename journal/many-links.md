@@ -17,7 +17,16 @@ The generator had seven threads. They computed for 3.7 to 4.3 cores, and waited 
 | The generator has 15 threads | 204, 24, 26 | 2,861, 91, 106 | 2,685, 9, 22 | 4,411, 0, 294 | 5,551, 0, 0 |
 | **That, and connections for 100 ms** | 25, 23, 25 | 79, 96, 89 | 11, 24, 13 | 291, 418, 374 | 0, 0, 0 |
 
-**This is a mended measurement, and no gain of the audit's.** It still adds 80 to 95 ms. The servers take 21 cores, of which 11 are added. On average 40 threads wait for a core while 6 cores are idle, since all the gateways flush at the same moment.
+**This is a mended measurement, and no gain of the audit's.** It still adds 80 to 95 ms. The servers take 21 cores, of which 11 are added. On average 40 threads wait for a core while 6 cores are idle, which we put down to all the gateways flushing at the same moment.
+
+**The collapse comes back on a starved host.** In three of six later runs the host withheld 5.5 to 7.5 cores during the audited trial, so the machine had less than the load needs. The p99 was then 2.1 to 3.2 s, again nearly all in the generator, which opened 4,000 to 8,400 connections. The other three had 93, 108 and 160. A tap cannot refuse a request that has not been sent.
+
+| Mean ms in the run with a p99 of 93 | Tap | Link | Gateway's round | Model | Vaults | Commit | Release |
+|---|---|---|---|---|---|---|---|
+| All requests | 1.0 | 1.8 | 6.2 | 0.8 | 8.0 | 8.9 | 0.3 |
+| The slowest 1% | 8.8 | 8.9 | 11.2 | 10.2 | 22.0 | 19.7 | 0.6 |
+
+Every stage is slow together, and the two with syncs take two to three times as long as with eight links. So this case measures one machine's run queues and its one disk, under 100 processes.
 
 ## A replica's one thread was full
 
@@ -34,3 +43,24 @@ A fleet's 64 links can send 300 batches a second each. A batch takes a replica a
 | The floor: the messages and syncs alone | 1.3, 1.2, 1.4 | 2.1, 2.0, 2.4 | 4.8, 4.7, 5.1 |
 
 We chose the second thread. It is as quick as four loops, and cheaper, and a slow disk had it already. It costs a third more, since fewer batches are joined or share a sync. So it is used only from a pass of eight batches, and until it has caught up. [The loops](../experiments/frames/several-loops.patch) are kept as a patch.
+
+| As built, by itself | Before | After |
+|---|---|---|
+| 300 batches a second from each link: p50 | 6.8, 6.2, 7.9 | 2.6, 3.1, 2.8 |
+| p99 | 18.7, 14.6, 24.6 | 7.4, 9.5, 9.9 |
+| Cores | 3.8, 4.0, 3.7 | 4.9, 4.9, 4.9 |
+| 143 a second, as on 121 machines: p50 | 1.9, 2.0, 2.1 | 1.6, 1.7, 1.5 |
+| p99 | 4.6, 6.5, 5.2 | 3.7, 4.3, 4.0 |
+| Cores | 2.5, 2.7, 2.6 | 3.0, 3.0, 2.9 |
+
+## A commit on 121 machines
+
+There a commit took 8.7 ms at the median, over a floor of 3.2 to 5.0. We suspected the tap's own sync, and hand-offs between its goroutines. Execution traces of three taps, 2 s each, show neither.
+
+| Median ms | From the gateway's word to sending | Four writes | The tap's own sync, meanwhile | The four replicas' answers, quickest first |
+|---|---|---|---|---|
+| The busiest link | 2.0 | 0.07 | | 3.5, 4.0, 5.5, 15 |
+| Two others | 0.5, 0.5 | 0.07, 0.07 | 0.8, 0.8 | 3.6, 4.1, 5.0, 12; 4.2, 5.1, 5.9, 17 |
+
+Two replicas answered at about the floor. One's host was starved, so every commit waited for the third, whose tail was long: its mean was 7 to 8. An answer is matched here to the last batch before it, so the slow replicas' figures are too low.
+A batch takes two packets at each replica, with no bare acknowledgement of TCP's (`ss -ti`, on loopback). Only fewer frames can lower that.
