@@ -308,7 +308,8 @@ func TestTheTimeThatStoppingTakesIsNoDelayOfTheServers(t *testing.T) {
 		time.Sleep(2 * stopped.Sub(began))
 		return nil
 	}}
-	r, err := Run(ctx, Config{Links: []string{server.URL}, TLS: slow, Connections: 1, Rate: 20, Duration: time.Hour})
+	rate := 0.8 / overlap.Seconds() // too low for a connection to be opened ahead of the run
+	r, err := Run(ctx, Config{Links: []string{server.URL}, TLS: slow, Connections: 1, Rate: rate, Duration: time.Hour})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -333,15 +334,16 @@ func TestIdleConnectionsThatTheServerClosedCostNoRequest(t *testing.T) {
 		io.Copy(io.Discard, r.Body)
 		w.WriteHeader(http.StatusTooManyRequests)
 	}))
+	const rate = 101
 	var accepted atomic.Int32
 	server.Config.ConnState = func(c net.Conn, state http.ConnState) {
-		if state == http.StateNew && accepted.Add(1) <= 4 { // those opened ahead of the run
+		if state == http.StateNew && accepted.Add(1) <= int32(rate*overlap.Seconds()) { // those opened ahead of the run
 			c.Close()
 		}
 	}
 	server.Start()
 	defer server.Close()
-	c := Config{Links: []string{server.URL}, Rate: 101, Start: time.Now().Add(2 * time.Second), Duration: 200 * time.Millisecond}
+	c := Config{Links: []string{server.URL}, Rate: rate, Start: time.Now().Add(2 * time.Second), Duration: 200 * time.Millisecond}
 	if got := run(t, c).Group(Ordinary); got.Refused != got.Sent {
 		t.Errorf("%+v: %v", got.Counts, got.Reasons)
 	}
