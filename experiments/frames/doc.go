@@ -8,5 +8,5 @@
 //
 // linger.patch is the design that lost in journal/intake.md. Apply it to commit 16eaf28f with "git apply".
 // several-loops.patch lost in journal/many-links.md, and applies to commit b7bfb4ba.
-// grown-stacks.patch lost in journal/commit-account.md, and applies to commit 2c392004.
+// grown-stacks.patch and late-replica.patch lost in journal/commit-account.md, and apply to commit 2c392004.
 package frames
