@@ -1,5 +1,5 @@
-// Command idlegpu prints cpu.jsonl: units of idle work as the CPU computes them, for idlegpu.py to compare a GPU's
-// with. The last is the default unit for GPUs, which takes a core with AVX-512 VNNI several minutes.
+// Command idlegpu prints idle/gpu/tapseal_gpu/known.jsonl: units of idle work as the CPU computes them, to compare a
+// GPU's with. The last is the default unit for GPUs, which takes a core with AVX-512 VNNI several minutes.
 package main
 
 import (

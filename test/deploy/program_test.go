@@ -22,6 +22,7 @@ func TestTheProgramsTheChartAndTheChangelogGiveOneVersion(t *testing.T) {
 		chart + "/Chart.yaml":                  "\nversion: " + build.Release + "\nappVersion: " + build.Release + "\n",
 		"../../python/pyproject.toml":          "\nversion = \"" + build.Release + "\"\n",
 		"../../lab/engine/vllm/pyproject.toml": "\nversion = \"" + build.Release + "\"\n",
+		"../../idle/gpu/pyproject.toml":        "\nversion = \"" + build.Release + "\"\n",
 		"../../package.json":                   `"version": "` + build.Release + `"`,
 		"../../js/package.json":                `"version": "` + build.Release + `"`,
 		"../../CHANGELOG.md":                   "\n## " + build.Release + " ",

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net/http"
-	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -16,27 +14,6 @@ import (
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
-
-// It needs no card. It takes PyTorch from vLLM's folder.
-func TestTheGPUWorkerGivesTheCPUsBitsInTritonsInterpreterAndCompiles(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	const source = "../../experiments/idlegpu/"
-	python, installed := enginetest.VLLMDir(t)+"/venv/bin/python", t.TempDir()
-	for _, args := range [][]string{
-		{"-m", "pip", "install", "--no-cache-dir", "--no-deps", "--target", installed, "triton==3.6.0"},
-		{"-B", source + "idlegpu.py", "check"},
-		{"-B", source + "hopper.py"},
-	} {
-		cmd := exec.CommandContext(t.Context(), python, args...)
-		cmd.Env = append(os.Environ(), "PYTHONPATH="+installed, "TRITON_HOME="+installed, "CUDA_VISIBLE_DEVICES=")
-		out, err := cmd.CombinedOutput()
-		t.Logf("%v:\n%s", args, out)
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-}
 
 func TestThePluginDoesIdleWorkBetweenItsSteps(t *testing.T) {
 	longtest.Only(t)

@@ -16,7 +16,7 @@ model=${MODEL:-wordnet}
 [[ $model == */* ]] || model=$dir/$model
 context=${CONTEXT:-2048} # it is part of the profile
 
-export PYTHONPATH=$here PYTHONDONTWRITEBYTECODE=1
+export PYTHONPATH=$here${PYTHONPATH:+:$PYTHONPATH} PYTHONDONTWRITEBYTECODE=1
 export HF_HUB_OFFLINE=1 VLLM_NO_USAGE_STATS=1 VLLM_HOST_IP=127.0.0.1 GLOO_SOCKET_IFNAME=lo
 export VLLM_CPU_KVCACHE_SPACE=1 VLLM_CPU_OMP_THREADS_BIND=nobind OMP_NUM_THREADS=${THREADS:-1}
 export VLLM_ENABLE_V1_MULTIPROCESSING=0 # with the executor below, this saves a process that would spin on a core of its own

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -31,7 +32,7 @@ os.environ.update(
 )
 
 import tapseal_vllm
-from tapseal_vllm import arithmetic, attention, errors, portable, sampler, selftest, weights
+from tapseal_vllm import arithmetic, attention, errors, idle, loop, portable, sampler, selftest, weights
 from tapseal_vllm.adapters import Adapters as AdapterArithmetic
 
 # isort: split
@@ -115,6 +116,12 @@ class Refusals(unittest.TestCase):
             with mock.patch.object(portable, "envs", mock.Mock(VLLM_ALLOW_RUNTIME_LORA_UPDATING=False)) as envs:
                 envs.configure_mock(VLLM_BATCH_INVARIANT=True, VLLM_SERVER_DEV_MODE=False)
                 portable.refuse(portable.unsupported_anywhere(config))
+
+    def test_idle_work_on_a_gpu_needs_its_package(self) -> None:
+        self.enterContext(mock.patch.dict(os.environ, TAPSEAL_IDLE_TICK_MS="0"))
+        self.enterContext(mock.patch.object(idle, "BY_TRITON", True))
+        with mock.patch.dict(sys.modules, tapseal_gpu=None), self.assertRaisesRegex(ValueError, "without tapseal_gpu"):
+            start()
 
     def test_speculation_is_refused(self) -> None:
         with self.assertRaisesRegex(ValueError, "does not support speculative decoding"):
@@ -219,6 +226,14 @@ class Errors(unittest.TestCase):
         self.assertIn("temporarily unavailable", report(lambda: np.zeros(1 << 50)))
         self.assertIn("temporarily unavailable", report(lambda: torch.zeros(1 << 50)))
         self.assertEqual("The template is wrong.", report(lambda: int("MemoryError")))
+
+
+class IdleWork(unittest.TestCase):
+    def test_a_unit_that_fails_has_no_result_and_does_not_stop_the_engine(self) -> None:
+        idler, result = loop.Idler(0), Future[str]()
+        idler.tasks["large"] = mock.Mock(__next__=mock.Mock(side_effect=torch.OutOfMemoryError)), result
+        idler.work()
+        self.assertEqual((result.result(0), idler.tasks), ("", {}))
 
 
 class Filters(unittest.TestCase):

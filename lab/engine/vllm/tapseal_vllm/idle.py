@@ -1,10 +1,14 @@
-"""Idle work, as docs/spec/idle.md defines it, in slices that are short enough to go between an engine's steps."""
+"""Idle work, as docs/spec/idle.md defines it, in slices that are short enough to go between an engine's steps.
+
+The kernel for processors is here. Those for GPUs are the package tapseal_gpu.
+"""
 
 import ctypes
 import functools
 import hashlib
+import os
 import struct
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -13,10 +17,15 @@ import numpy as np
 import torch
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 from torch._inductor.codecache import CppCodeCache
+from vllm.platforms import current_platform
 
 TILE = 32  # the rows that idle.cpp takes at a time
 SLICE = 1 << 28  # multiply-adds for each thread, which take about a millisecond with AVX-512 VNNI
-LONGEST_SIDE = 4096  # with more rows or a greater width, a slice would keep a request waiting
+
+# Triton's interpreter lets a processor try the kernels for GPUs.
+BY_TRITON = not current_platform.is_cpu() or os.environ.get("TRITON_INTERPRET") == "1"
+# On a processor, with more rows or a greater width, a slice would keep a request waiting.
+LONGEST_SIDE = 1 << 15 if BY_TRITON else 4096
 
 
 class Task(msgspec.Struct):
@@ -36,6 +45,20 @@ class Task(msgspec.Struct):
             raise ValueError("band must be less than bands")
 
 
+Slices = Generator[None, None, str]  # yields after each slice, and returns the result in hexadecimal
+
+
+def prepare(say: Callable[[str], object]) -> Callable[[Task], Slices]:
+    """Compiles this device's kernels, and returns the function that computes a task with them."""
+    if not BY_TRITON:
+        kernels()
+        return compute
+    from tapseal_gpu import choice, unit
+
+    runner = choice.fastest(say)
+    return lambda task: runner.compute(unit.Task(**msgspec.structs.asdict(task)))
+
+
 @functools.cache
 def kernels() -> Any:
     """torch compiles them for this processor, and keeps the result on disk."""
@@ -48,8 +71,7 @@ def matrix(key: bytes, first_row: int, rows: int, width: int) -> bytes:
     return entries
 
 
-def compute(task: Task) -> Generator[None, None, str]:
-    """Yields after each slice, and returns the result in hexadecimal."""
+def compute(task: Task) -> Slices:
     numbers = [task.rows, task.width, task.steps] + [task.bands] * (task.bands > 0)
     shape = struct.pack(f">{len(numbers)}I", *numbers)
     key = hashlib.sha256(b"tapseal/v2/idle-key\n" + shape + bytes.fromhex(task.seed)).digest()

@@ -50,7 +50,9 @@ async def do_idle_work(request: Request) -> Response:
     hang_up.cancel()
     if not result.done():
         await call("drop_idle_work", name)
-    return JSONResponse({"result": await result})
+    if not await result:
+        return PlainTextResponse("the unit has failed; see the engine's log", 503)
+    return JSONResponse({"result": result.result()})
 
 
 async def take_pulse(request: Request) -> Response:

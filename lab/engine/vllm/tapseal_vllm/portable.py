@@ -12,6 +12,7 @@ else:
 # isort: split
 
 import secrets
+from importlib.util import find_spec
 from typing import Any
 from unittest import mock
 
@@ -23,20 +24,21 @@ from vllm.lora.request import LoRARequest
 from vllm.lora.worker_manager import WorkerLoRAManager
 from vllm.model_executor.model_loader import base_loader
 
-from . import errors, loop, sampler, weights
+from . import errors, idle, loop, sampler, weights
 
 
 def unsupported_anywhere(config: VllmConfig) -> dict[str, bool]:
     """Says of each setting whether the server has it, if it would not replay, or could change the weights in a run."""
     parallel, on_gpu, idles = config.parallel_config, not current_platform.is_cpu(), loop.tick() is not None
     alone = parallel.distributed_executor_backend == "uni" and parallel.data_parallel_size == 1
+    lacks_kernels = idle.BY_TRITON and find_spec("tapseal_gpu") is None
     return {
         "a GPU without VLLM_BATCH_INVARIANT=1": on_gpu and not envs.VLLM_BATCH_INVARIANT,
         "speculative decoding": config.speculative_config is not None,
         "--enable-eplb, which moves experts as the load changes": parallel.enable_eplb,
         "VLLM_ALLOW_RUNTIME_LORA_UPDATING (use --lora-modules)": envs.VLLM_ALLOW_RUNTIME_LORA_UPDATING,
         "VLLM_SERVER_DEV_MODE": envs.VLLM_SERVER_DEV_MODE,
-        "idle work on a GPU, for which it has no kernel": idles and on_gpu,
+        "idle work on a GPU without tapseal_gpu (pip install ./idle/gpu)": idles and lacks_kernels,
         "idle work with data parallelism, or without --distributed-executor-backend uni": idles and not alone,
     }
 
@@ -58,8 +60,6 @@ class PortableWorker(StockWorker):
         errors.install()
         if sampler.is_needed():
             sampler.install()
-        if (tick := loop.tick()) is not None:
-            loop.Idler(tick).install()
         super().__init__(vllm_config, *args, **kwargs)
         self.run = secrets.token_hex(16) + self.caveat
         self.weights = ""
@@ -84,6 +84,8 @@ class PortableWorker(StockWorker):
             raise ValueError("tapseal_vllm cannot hash the weights with this --load-format")
         if self.lora_config:
             self.model_runner.lora_manager._load_adapter = self.load_adapter
+        if (tick := loop.tick()) is not None:
+            loop.Idler(tick).install()  # now, since it keeps some memory, and vLLM's cache will take the rest
 
     def load_adapter(self, request: LoRARequest) -> LoRAModel:
         """vLLM reads an adapter's files again if it had no room to keep it, so they are hashed each time."""

@@ -1,0 +1,135 @@
+package gpu
+
+import (
+	"bufio"
+	"bytes"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/test/support/enginetest"
+	"github.com/tapseal/tapseal/test/support/longtest"
+)
+
+func python(t *testing.T, args ...string) *exec.Cmd {
+	// -P keeps the source's folder out of the search path, so that the installed copy runs.
+	return exec.CommandContext(t.Context(), enginetest.VLLMDir(t)+"/venv/bin/python", append([]string{"-B", "-P"}, args...)...)
+}
+
+func run(t *testing.T, cmd *exec.Cmd) string {
+	t.Helper()
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", cmd.Args, err, out)
+	}
+	return string(out)
+}
+
+// install gives the test's processes the package and a release of Triton, and no card. It returns the command's path.
+func install(t *testing.T, triton string) string {
+	longtest.Only(t)
+	dir := t.TempDir()
+	run(t, python(t, "-m", "pip", "install", "--no-cache-dir", "--no-deps", "--target", dir, "triton=="+triton, source))
+	t.Setenv("PYTHONPATH", dir)
+	t.Setenv("TRITON_HOME", dir)
+	t.Setenv("CUDA_VISIBLE_DEVICES", "")
+	return dir + "/bin/tapseal-gpu"
+}
+
+const oldestTriton, newestTriton = "3.6.0", "3.9.0"
+
+func TestTheWorkerGivesTheKnownAnswersInTritonsInterpreterAndCompilesForHopper(t *testing.T) {
+	for _, triton := range []string{oldestTriton, newestTriton} {
+		t.Run(triton, func(t *testing.T) {
+			install(t, triton)
+			t.Log(run(t, python(t, source+"/test_interpreted.py")))
+			t.Log(run(t, python(t, source+"/test_hopper.py")))
+		})
+	}
+}
+
+func TestWithNoCardMeasuringEndsWellAndSaysThatItsFiguresMeanNothing(t *testing.T) {
+	out := run(t, exec.CommandContext(t.Context(), install(t, newestTriton), "measure", "--engine-percent", "40"))
+	flags := regexp.MustCompile(`--rate \d+ .*--format-rate bf16=\d+ .*--engine-percent 40 .*--compute-budget [\d.]+\n`)
+	if !flags.MatchString(out) || strings.Count(out, "these figures mean nothing") != 2 {
+		t.Error(out)
+	}
+}
+
+// wantRight asks a worker for what a gateway does first, and then for a unit that is in no list.
+func wantRight(t *testing.T, url string) {
+	t.Helper()
+	worker := idle.Remote{URL: url, Client: &http.Client{Timeout: 5 * time.Minute}}
+	if err := idle.CheckWithBands(t.Context(), worker); err != nil {
+		t.Fatal(err)
+	}
+	task := idle.Task{IdleShape: wire.IdleShape{Rows: 4224, Width: 64, Steps: 2, Bands: 128}} // more rows than processors take
+	want, _ := idle.CPU{}.Work(t.Context(), task)
+	if got, err := worker.Work(t.Context(), task); !bytes.Equal(got, want) {
+		t.Errorf("got %x, %v", got, err)
+	}
+}
+
+func TestTheWorkerServesAGatewayButUsesTheInterpreterOnlyIfTold(t *testing.T) {
+	command := install(t, newestTriton)
+	serve := func() *exec.Cmd { return exec.CommandContext(t.Context(), command, "serve", "--listen", "127.0.0.1:0") }
+	if out, err := serve().CombinedOutput(); err == nil || !strings.Contains(string(out), "sees no card") {
+		t.Errorf("with no card: %v\n%s", err, out)
+	}
+
+	t.Setenv("TRITON_INTERPRET", "1")
+	cmd := serve()
+	cmd.Stderr = os.Stderr
+	out, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cmd.Wait() })
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		if url := regexp.MustCompile(`http://[\d.]+:\d+`).FindString(lines.Text()); url != "" {
+			wantRight(t, url)
+			return
+		}
+	}
+	t.Error("the worker ended before it served")
+}
+
+func TestVLLMsPluginRunsTheWorkerBetweenItsSteps(t *testing.T) {
+	install(t, newestTriton)
+	t.Setenv("TRITON_INTERPRET", "1")
+	t.Setenv("TAPSEAL_IDLE_TICK_MS", "0")
+	server := enginetest.Start(t, enginetest.Config{VLLM: true, Portable: true, Slots: 1})
+	post := func(path, body string) int {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+path, strings.NewReader(body))
+		request.Header.Set("Content-Type", "application/json")
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return 0
+		}
+		response.Body.Close()
+		return response.StatusCode
+	}
+	wantRight(t, server.URL)
+
+	// These would take many minutes, and may not hold up a chat.
+	ended := make(chan int, 2)
+	for range cap(ended) {
+		go func() {
+			ended <- post("/idle", `{"rows":1,"width":64,"steps":32768,"seed":"`+strings.Repeat("0", 64)+`"}`)
+		}()
+	}
+	for range 3 {
+		if status := post("/v1/chat/completions", `{"messages":[{"role":"user","content":"Hi"}],"max_tokens":9}`); status != http.StatusOK {
+			t.Errorf("a chat got %d:\n%s", status, server.Log())
+		}
+	}
+	if len(ended) > 0 {
+		t.Errorf("a unit ended first, with %d:\n%s", <-ended, server.Log())
+	}
+}
