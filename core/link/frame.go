@@ -102,6 +102,10 @@ const (
 // MaxEarly is how many frames of a connection may be ahead of the word that the vaults have confirmed them.
 const MaxEarly = 4
 
+// TellTakenAfter is how many pieces a tap may hash before it tells the gateway, even if it has no request to send. A gateway
+// may hold its frames back while more than that are ahead of the tap's word.
+const TellTakenAfter = 2048
+
 // FrameWeight returns how many times a small frame counts against [FrameRate], and so how many of a gateway's shortest
 // rounds it must last. Those are 4 ms, so under a schedule it lasts up to three fifths of a tick, or 20 ms.
 func FrameWeight(s wire.Schedule) int {

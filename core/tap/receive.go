@@ -125,6 +125,7 @@ func (c *conn) take(ctx context.Context, msg *linkpb.Message) error {
 			if err := c.prepare(m); err != nil {
 				return err
 			}
+			c.noteTaken(len(m.frame.Pieces))
 		}
 		if m.frame.Number > retained {
 			break

@@ -32,6 +32,8 @@ const (
 type sender struct {
 	unsent atomic.Bool // requests have been admitted since the last batch
 
+	taken, told atomic.Uint64 // pieces that have been hashed, and how many of those the gateway knows of
+
 	mu                sync.Mutex // keeps batches in order; it is taken before session.mu, and never held while waiting
 	due               time.Time  // when the next batch may leave
 	sending           uint64     // the next value of conn.sent
@@ -77,6 +79,13 @@ func (c *conn) sendNow() bool {
 	defer c.sender.mu.Unlock()
 	now := time.Now()
 	return !now.Before(c.sender.due) && !c.send(now, false)
+}
+
+// noteTaken counts the pieces of a frame that has been hashed.
+func (c *conn) noteTaken(pieces int) {
+	if told := c.sender.told.Load(); c.sender.taken.Add(uint64(pieces))-told >= link.TellTakenAfter {
+		c.wake()
+	}
 }
 
 // wake has the batch sent soon, for a caller that holds session.mu or cannot wait.
@@ -135,6 +144,9 @@ func (c *conn) send(now time.Time, withSlice bool) (more bool) {
 	out.msg.BehindUs = uint32(max(s.backlog.Waited(), c.frameWait.get()).Microseconds())
 	out.msg.CommitUs = uint32(c.commitWait.get().Microseconds())
 	s.mu.Unlock()
+
+	out.msg.Taken = out.taken.Load()
+	out.told.Store(out.msg.Taken)
 
 	// The server's loops may flush together. Slices do not wait until they are due, and must not run up a debt.
 	out.due = now.Add(min(max(out.due.Sub(now), -2*batchInterval), 0) + batchInterval)

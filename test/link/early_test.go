@@ -186,3 +186,29 @@ func TestAFrameThatIsNeverRetainedUsesNoQuota(t *testing.T) {
 		}
 	})
 }
+
+// A gateway holds its frames back until it hears this, and no request may come to bring the word.
+func TestATapTellsHowManyPiecesItHasHashedThoughItHasNothingToSend(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		var open []exchange
+		for range r.capacity.Load() {
+			c, x := r.ask(true)
+			c.follow()
+			open = append(open, x)
+		}
+		c, sent := open[0].conn, uint64(0)
+		for sent < link.TellTakenAfter {
+			var pieces []link.Piece
+			for _, x := range open {
+				pieces = append(pieces, x.piece("a", wire.Open))
+			}
+			c.post(&linkpb.Message{Data: c.frame(pieces...)})
+			sent += uint64(len(pieces))
+		}
+		time.Sleep(10 * time.Millisecond)
+		if taken := c.taken.Load(); taken != sent {
+			t.Errorf("of %d pieces, it has told of %d", sent, taken)
+		}
+	})
+}

@@ -81,9 +81,10 @@ type conn struct {
 	refusing *atomic.Bool
 	lacks    *atomic.Value
 	key      []byte
-	stopping atomic.Bool // this gateway alone refuses
-	stuck    atomic.Bool // likewise, and it takes no seeds either
-	prompts  []uint32    // the counts that its frames state
+	stopping atomic.Bool   // this gateway alone refuses
+	stuck    atomic.Bool   // likewise, and it takes no seeds either
+	taken    atomic.Uint64 // as the tap last said
+	prompts  []uint32      // the counts that its frames state
 }
 
 func (c *conn) send(data []byte) error {
@@ -134,6 +135,7 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 		if err != nil || canon.Decode(msg.Data, batch.Code) != nil {
 			return err
 		}
+		c.taken.Store(msg.Taken)
 		batch.Start = slices.DeleteFunc(batch.Start, arriving.Awaits)
 		whole, err := arriving.Add(msg.Slice)
 		if err != nil {

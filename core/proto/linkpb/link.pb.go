@@ -58,6 +58,7 @@ type Message struct {
 	// From the tap, for the gateway to choose the length of its rounds by. Both are moving averages, in microseconds.
 	BehindUs      uint32 `protobuf:"varint,14,opt,name=behind_us,json=behindUs,proto3" json:"behind_us,omitempty"` // how long frames and requests wait for the tap's processor
 	CommitUs      uint32 `protobuf:"varint,15,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"` // how long a frame's records wait for the replicas
+	Taken         uint64 `protobuf:"varint,17,opt,name=taken,proto3" json:"taken,omitempty"`                       // from the tap: how many pieces it has hashed on this connection; see link.TellTakenAfter
 	Times         []byte `protobuf:"bytes,16,opt,name=times,proto3" json:"times,omitempty"`                        // from the tap: a link.Times, or nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -254,6 +255,13 @@ func (x *Message) GetCommitUs() uint32 {
 	return 0
 }
 
+func (x *Message) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
 func (x *Message) GetTimes() []byte {
 	if x != nil {
 		return x.Times
@@ -265,7 +273,7 @@ var File_core_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\x85\x05\n" +
+	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\x9b\x05\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05slice\x18\t \x01(\fR\x05slice\x12\x1a\n" +
@@ -297,6 +305,7 @@ const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\bretained\x18\r \x01(\x04R\bretained\x12\x1b\n" +
 	"\tbehind_us\x18\x0e \x01(\rR\bbehindUs\x12\x1b\n" +
 	"\tcommit_us\x18\x0f \x01(\rR\bcommitUs\x12\x14\n" +
+	"\x05taken\x18\x11 \x01(\x04R\x05taken\x12\x14\n" +
 	"\x05times\x18\x10 \x01(\fR\x05times2C\n" +
 	"\x04Link\x12;\n" +
 	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B.Z,github.com/tapseal/tapseal/core/proto/linkpbb\x06proto3"

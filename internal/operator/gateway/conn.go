@@ -33,6 +33,7 @@ type conn struct {
 	begun    atomic.Uint64            // calls of start, from which the tap predicts how long a request would wait
 	shedding atomic.Bool              // the tap has said that the link is overloaded
 	lag      tapLag
+	window   window
 
 	// Owned by receive.
 	last     uint64 // the highest exchange number so far

@@ -112,7 +112,7 @@ func (g *gateway) findDue(due []*conn, r *round) (_ []*conn, again bool, smallDu
 			if smallDue.IsZero() || at.Before(smallDue) {
 				smallDue = at
 			}
-		case r.start.Before(f.notBefore) || c.outbox.full():
+		case r.start.Before(f.notBefore) || c.outbox.full() || c.window.full():
 			again = true
 		default:
 			due, again, f.flushed = append(due, c), true, r.start
@@ -203,7 +203,7 @@ func (c *conn) beginFlush(r round) {
 	for pieces = f.sorter.sorted(pieces); len(pieces) > 0; {
 		c.endFrame()
 		n, size := nextFrame(c.self.Accord(), c.self.Epoch(), pieces)
-		f.frames++
+		f.frames, c.window.flushed = f.frames+1, c.window.flushed+uint64(n)
 		f.last, pieces = link.Frame{Number: f.frames, Pieces: pieces[:n]}, pieces[n:]
 		p := pendingFrame{number: f.frames, flushed: r.start, due: due, terms: c.self.Accord().AmendmentCount()}
 		p.early = r.sendsEarly(n, size)

@@ -74,6 +74,7 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 	}
 	c.shedding.Store(msg.Refusing)
 	c.lag.note(msg)
+	c.window.taken.Store(msg.Taken)
 	c.trace.Arrived(batch.Start, msg.Times)
 	for _, x := range batch.Start {
 		if x.Number <= c.last {
