@@ -13,7 +13,8 @@ import (
 //
 //   - Addresses take turns, so that one which floods the server keeps neither probes nor a balancer's checks waiting.
 //   - After four slices of steps there is a break, as there is for a loop.
-//   - While light requests are waiting to be read, steps get only a quarter of one thread. Clients whose answers are late open
+//   - While light requests are waiting to be read, steps get only a quarter of one thread, and a sixteenth once
+//     those are far behind. Clients whose answers are late open
 //     more connections, and their handshakes would make the answers later still. Neither a flood of heavy requests nor
 //     an abandoned handshake counts, or probes that share a flood's address would wait until they failed.
 
@@ -63,8 +64,8 @@ func (t *handshakeTurns) giveTurns() {
 	}
 }
 
-// end ends a turn whose step took some time, after any break that is due. behind says that requests are waiting.
-func (t *handshakeTurns) end(took time.Duration, behind bool) {
+// end ends a turn whose step took some time, after any break that is due. lag is how long light requests have been waiting.
+func (t *handshakeTurns) end(took, lag time.Duration) {
 	took = min(took, slice) // Any more is probably a wait for the processor.
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -72,7 +73,9 @@ func (t *handshakeTurns) end(took time.Duration, behind bool) {
 	if saved := now.Add(-tolerableLag); t.paid.Before(saved) {
 		t.paid = saved
 	}
-	if behind {
+	if lag > tolerableLag {
+		t.paid = t.paid.Add(16 * took)
+	} else if lag > 2*slice {
 		t.paid = t.paid.Add(4 * took)
 	}
 	t.unbroken += took

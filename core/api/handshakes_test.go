@@ -8,21 +8,21 @@ import (
 	"time"
 )
 
-func (t *handshakeTurns) step(line handshakeLine, behind bool) {
+func (t *handshakeTurns) step(line handshakeLine, lag time.Duration) {
 	t.begin(line)
 	time.Sleep(time.Millisecond)
-	t.end(time.Millisecond, behind)
+	t.end(time.Millisecond, lag)
 }
 
 func TestHandshakesGetAQuarterOfAThreadWhileRequestsWait(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	for behind, want := range map[bool]time.Duration{false: time.Second, true: 8 * time.Second} {
+	for lag, want := range map[time.Duration]time.Duration{0: time.Second, tolerableLag: 8 * time.Second, 2 * tolerableLag: 32 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			var turns handshakeTurns
 			var steps sync.WaitGroup
 			began := time.Now()
 			for range 2000 {
-				steps.Go(func() { turns.step(handshakeLine{}, behind) })
+				steps.Go(func() { turns.step(handshakeLine{}, lag) })
 			}
 			steps.Wait()
 			if took := time.Since(began); (took - want).Abs() > want/20 {
@@ -38,12 +38,12 @@ func TestAFloodOfHandshakesKeepsNoOtherAddressWaitingNorOneThatHasBegun(t *testi
 		var flood sync.WaitGroup
 		defer flood.Wait()
 		for range 2000 {
-			flood.Go(func() { turns.step(handshakeLine{address: 1}, false) })
+			flood.Go(func() { turns.step(handshakeLine{address: 1}, 0) })
 		}
 		synctest.Wait()
 		for _, line := range []handshakeLine{{address: 2}, {address: 1, later: true}} {
 			began := time.Now()
-			turns.step(line, false)
+			turns.step(line, 0)
 			if took := time.Since(began); took > 4*time.Millisecond {
 				t.Errorf("a step of %+v took %v", line, took)
 			}

@@ -162,7 +162,7 @@ func (s *socket) endStep() {
 			took = 0
 		}
 		lag, _ := s.server.readers.lag()
-		s.server.handshakes.end(took, lag > 2*slice)
+		s.server.handshakes.end(took, lag)
 		s.stepBegan = time.Time{}
 	}
 }

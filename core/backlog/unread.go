@@ -9,13 +9,15 @@ import (
 //
 // Its length cannot be seen, since clients that lack a free connection keep their requests to themselves. But a server's loop knows
 // how long each request has waited for it. The queue stands while most have waited over tooLate. If it stands for longer than a
-// burst or the link's arrears explain, the link is overloaded, just as if a gateway's queue had grown. Late requests are then refused,
+// burst or the link's arrears explain, the link is overloaded, just as if a gateway's queue had grown. So it is once requests
+// wait far longer than they did after any pause, since a tap that fills up with slow streams falls into arrears too. Late requests are then refused,
 // which takes a fifth of the time, until the loop has caught up. If one address sends an eighth of all, those that send under half
 // as much are refused only when they are very late. So a flood is refused, and not its victims or the probes.
 
 const (
-	tooLate  = spanLength / 6 // overload goes on while most wait half as long
-	veryLate = spanLength
+	tooLate    = spanLength / 6 // overload goes on while most wait half as long
+	veryLate   = spanLength
+	farTooLate = 2 * spanLength
 	// A burst may keep the queue standing for so long.
 	unreadPatience = 3 * spanLength
 	// alwaysServed requests a second are never refused for this, and as many again of modest clients. Refusing those would gain
@@ -31,6 +33,8 @@ type unread struct {
 	since            time.Time     // the queue has stood; zero if it does not
 	excused          time.Duration // how much of that time the link was making up arrears
 	waited           time.Duration // a moving average
+	paused           time.Duration // the time in which no request was read, over a span at once, since the queue last did not stand
+	last             time.Time     // when one last was
 	sent, sentBefore [256]int32    // in this span and the last, by a hash of the address
 	flood            int32         // the most of sentBefore, if that is an eighth of all
 	servedUntil      [2]time.Time  // for alwaysServed, by whether the client is modest
@@ -44,6 +48,13 @@ func (l *Link) RefusesLate(now time.Time, waited time.Duration, address uint64, 
 	u := &l.unread
 	if now.Sub(u.span) >= spanLength {
 		l.endUnreadSpan(now)
+	}
+	if gap := min(now.Sub(u.last), waited); gap > spanLength {
+		u.paused += gap
+	}
+	u.last = now
+	if !u.since.IsZero() && u.waited > farTooLate+2*u.paused && waited > farTooLate {
+		l.overloadEnd, l.arrears = now.Add(time.Second), 0
 	}
 	u.all, u.waited = u.all+1, u.waited+(min(waited, maxWait)-u.waited)/64
 	from, overloaded := address%uint64(len(u.sent)), l.Overloaded(now)
@@ -81,7 +92,7 @@ func (l *Link) endUnreadSpan(now time.Time) {
 	}
 	switch {
 	case !standing:
-		u.since, u.excused = time.Time{}, 0
+		u.since, u.excused, u.paused = time.Time{}, 0, 0
 	case inArrears && !lasting && !l.Overloaded(now):
 		u.excused = now.Sub(u.since)
 	case l.Overloaded(now) || now.Sub(u.since) >= unreadPatience+excused:

@@ -99,6 +99,23 @@ func TestALoopThatStaysSlowIsOverloaded(t *testing.T) {
 	}
 }
 
+// Slow streams add up for seconds, and leave the loop less and less time. That is no pause, though it makes arrears.
+func TestALoopThatFallsEverFurtherBehindIsOverloadedSoon(t *testing.T) {
+	q, now := Queue{Link: new(Link)}, time.Unix(1e9, 0)
+	for i, waited := 0, time.Duration(0); !q.Link.Overloaded(now); i++ {
+		q.Link.RefusesLate(now, waited, 0, false)
+		q.Join(now)
+		q.Advance(now, uint64(i+1))
+		now = now.Add(250 * time.Microsecond)
+		if i > 12_000 {
+			now, waited = now.Add(time.Millisecond), waited+time.Millisecond/2
+		}
+		if waited > 150*time.Millisecond {
+			t.Fatalf("requests wait for %v, and the link is not overloaded", waited)
+		}
+	}
+}
+
 func TestGarbageCannotHaveEveryRequestRefused(t *testing.T) {
 	if o := (loopScene{load: 0.04, later: 0.04, garbage: 40 * time.Millisecond}).run(); o.refused > 0 {
 		t.Errorf("at 200 requests a second, got %+v", o)
