@@ -22,10 +22,6 @@ const (
 	// clients are looked at, so that a request wakes no thread.
 	slice = time.Millisecond
 
-	// From manyRequests in a slice, on average, the clients are looked at only in every other. That saves a tap a tenth of
-	// its time and its gateway a twentieth, and costs a request half a millisecond.
-	manyRequests = 2
-
 	// Even the shortest break lets all else run that has become ready, also by a message from the network.
 	shortestBreak = slice / 50
 
@@ -49,7 +45,6 @@ type scratch struct {
 	wire   []byte    // the bytes to write
 	sealed []byte    // and their TLS records
 
-	requests  int    // that have begun
 	uploading bool   // a large body has come only in part
 	flush     func() // [Options.Flush], if a call has been started or cancelled
 }
@@ -235,18 +230,16 @@ func (ws *Writers) Flush() { ws.start() }
 // Connections whose last turn was light have the first queue, so that they are not kept behind a flood of heavy ones.
 func (s *server) poll() {
 	w := new(scratch)
-	var looked, lastFound time.Time
-	unfinished := 0   // slices in a row
-	var usual float64 // requests in a slice; a moving average
+	var lastFound time.Time
+	unfinished := 0 // slices in a row
 	for busy, reading := false, false; ; {
 		now := time.Now()
 		found := s.poller.Poll()
-		since := now.Sub(looked)
-		s.polled, looked, busy = now, now, found && (busy || now.Sub(lastFound) < slice)
+		s.polled, busy = now, found && (busy || now.Sub(lastFound) < slice)
 		if found {
 			lastFound = now
 		}
-		w.uploading, w.requests = false, 0
+		w.uploading = false
 		reading = (s.readers.open() || reading) && s.readers.work(w)
 		unfinished++
 		if !reading {
@@ -254,16 +247,10 @@ func (s *server) poll() {
 		} else if unfinished%fallingBehind == 0 {
 			threads.Behind() // A starved process uses too little time to be given threads for that.
 		}
-		usual = (usual*31 + float64(w.requests)) / (31 + float64(since)/float64(slice))
-		period := slice
-		if usual >= manyRequests {
-			period = 2 * slice
-		}
-		switch rest := period - time.Since(now); {
+		switch rest := slice - time.Since(now); {
 		case reading || busy && rest < shortestBreak:
 			sleep.Precisely(shortestBreak)
 		case busy && !w.uploading: // An upload stops when the kernel's buffer is full.
-			s.polled = now.Add(min(rest, period-slice)) // A longer rest is no sign of overload.
 			sleep.Precisely(rest)
 		case s.poller.Wait():
 			s.polled = time.Now()

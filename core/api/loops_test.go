@@ -107,14 +107,12 @@ func TestClientsAreLookedAtOnceInASliceWhileRequestsKeepComingAndNeverWhenIdle(t
 		p := pollScripted(s)
 		defer close(p.closed)
 		var longest, claimed atomic.Int64
-		whole := 0 // requests in each turn
 		send := func(gap time.Duration) (polls, waits int64) {
 			time.Sleep(time.Second)
 			polls, waits = p.polls.Load(), p.waits.Load()
 			for range time.Second / gap {
-				sent, whole := time.Now(), whole
+				sent := time.Now()
 				p.arrive(s, func(c *conn) bool {
-					c.w.requests += whole
 					longest.Store(max(longest.Load(), int64(time.Since(sent))))
 					claimed.Store(max(claimed.Load(), int64(c.waited)))
 					return false
@@ -132,13 +130,6 @@ func TestClientsAreLookedAtOnceInASliceWhileRequestsKeepComingAndNeverWhenIdle(t
 		}
 		if waited := time.Duration(longest.Load()); waited > slice || time.Duration(claimed.Load()) != slice {
 			t.Errorf("they waited for %v, and the backend was told of %v", waited, time.Duration(claimed.Load()))
-		}
-		whole = 1
-		if polls, _ := send(slice); polls < 1000 || time.Duration(longest.Load()) > slice {
-			t.Errorf("1,000 whole requests took %d polls, and waited for %v", polls, time.Duration(longest.Load()))
-		}
-		if polls, _ := send(slice / 4); polls > 520 || time.Duration(longest.Load()) > 2*slice || time.Duration(claimed.Load()) != slice {
-			t.Errorf("4,000 took %d polls and waited for %v, of which the backend was told of %v", polls, time.Duration(longest.Load()), time.Duration(claimed.Load()))
 		}
 	})
 }

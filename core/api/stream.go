@@ -43,7 +43,6 @@ const interimGap = 2 * idleTimeout
 // admit decides a request from its head. It answers it, unless the body is wanted.
 func (st *stream) admit() (wanted bool) {
 	s := st.conn.server
-	st.conn.w.requests++
 	wanted, json, e := s.admit(st)
 	if !wanted {
 		st.answer(json, e)

@@ -30,5 +30,5 @@ func TestATapThatIsBehindItsClientsGetsMoreThreads(t *testing.T) {
 	s := newServer(nil, Options{})
 	flood := newFlood(s, 100)
 	defer flood.stop()
-	await(3)
+	await(5)
 }

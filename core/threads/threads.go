@@ -34,9 +34,9 @@ var asked = make(chan int, 1)
 // BeforeLongTask gets the process a second thread for a while, if [Follow] has left it only one.
 func BeforeLongTask() { ask(2) }
 
-// Behind is for a loop whose work keeps coming faster than it is done. It gets the process enough threads for one busy
-// core. [Follow] would take a third of a second to see that a quiet node needs them.
-func Behind() { ask(3) }
+// Behind is for a loop whose work keeps coming faster than it is done. It gets the process enough threads for two busy
+// cores. [Follow] would take a third of a second to see that a quiet node needs them.
+func Behind() { ask(5) }
 
 func ask(threads int) {
 	select {

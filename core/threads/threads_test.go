@@ -89,7 +89,7 @@ func TestALoopThatFallsBehindGetsThreadsAtOnce(t *testing.T) {
 		time.Sleep(10*time.Second + time.Millisecond)
 		Behind()
 		synctest.Wait()
-		if now := runtime.GOMAXPROCS(0); now != 3 {
+		if now := runtime.GOMAXPROCS(0); now != 5 {
 			t.Errorf("it has %d threads", now)
 		}
 	})
