@@ -39,4 +39,4 @@ In a cluster with the shape for GPUs, a worker that guessed every bit failed 12 
 
 ## The worker for GPUs
 
-In Triton's interpreter, three paths of `experiments/idlegpu` give the Go code's bits on the seven small tasks of `cpu.jsonl`, and eight tilings compile for Hopper's tensor cores. **None has run on a card,** since none could be had. `tune.py` is ready to compare them with the card's bare product.
+It has since become [a package](gpu-worker.md). In Triton's interpreter, three paths of `experiments/idlegpu` give the Go code's bits on the seven small tasks of `cpu.jsonl`, and eight tilings compile for Hopper's tensor cores. **None has run on a card,** since none could be had. `tune.py` is ready to compare them with the card's bare product.

@@ -39,7 +39,7 @@ So the plugin has a sampler for that release. It sorts a row, and adds its proba
 | `--worker-extension-cls` | Not built. An extension can add methods but replace none, so hashing at load would need patches at import |
 | **A subclass of whichever worker the device has** | Chosen. The flags are the same on every device, and the worker for processors is a subclass of it |
 
-On 0.32.0 it ran on vLLM's own worker for processors, named its weights, and gave the idle work's known answers. There is no build of 0.36 for processors here, so we ran its Python on 0.32's kernels, with two of its checks switched off. It started, gave the same hash of the weights, and answered a task of idle work. It could not take a step, so **no answer has come through the plugin on 0.33 or later.** Parallel workers have not run either.
+On 0.32.0 it ran on vLLM's own worker for processors, named its weights, and gave the idle work's known answers. There is no build of 0.36 for processors here, so we ran its Python on 0.32's kernels, with two of its checks switched off. It started, gave the same hash of the weights, and answered a task of idle work. It could not take a step, so **no answer has come through the plugin on 0.33 or later.** Parallel workers have not run either. [Both ran later](gpu-worker.md#the-newest-vllm-with-no-card).
 
 That trial found two faults. The middleware read the chat template from an attribute that 0.36 lacks. And from 0.33 a dead engine has new words, which a checker would have believed as a rejection of the input, since it believes any from the plugin. Such a claim holds only for a release whose shortages we have read, so the portable part now marks its run, and is not believed.
 

@@ -10,9 +10,8 @@ from unittest import mock
 os.environ["TRITON_INTERPRET"] = "0"
 
 import triton
-from triton.backends.compiler import GPUTarget
-
 from tapseal_gpu import card, choice, kernels, unit
+from triton.backends.compiler import GPUTarget
 
 SHARED_MEMORY = 227 << 10
 
@@ -32,7 +31,7 @@ class Hopper(unittest.TestCase):
         triton.runtime.driver.set_active(driver)
         known = choice.known_answers()
         self.assertIn((32768, 8192), {(task.rows, task.width) for task in known})
-        self.enterContext(mock.patch.multiple(card, REAL=False, DEVICE="cpu"))
+        self.enterContext(mock.patch.multiple(card, DEVICE="cpu", mark=mock.Mock()))
         self.enterContext(mock.patch.object(triton.JITFunction, "run", only_compile))
         self.enterContext(mock.patch("torch._int_mm", lambda x, w, out: out))
 

@@ -12,7 +12,6 @@ os.environ["TRITON_INTERPRET"] = "1"
 
 import aiohttp
 import torch
-
 from tapseal_gpu import card, choice, kernels, measure, server, unit
 
 KNOWN = choice.known_answers()

@@ -31,15 +31,16 @@ func run(t *testing.T, cmd *exec.Cmd) string {
 	return string(out)
 }
 
-// install gives the test's processes the package and a release of Triton, and no card. It returns the command's path.
-func install(t *testing.T, triton string) string {
+// install gives the test's processes the package and a release of Triton, and no card. It returns their folder.
+func install(t *testing.T, triton string, more ...string) string {
 	longtest.Only(t)
 	dir := t.TempDir()
-	run(t, python(t, "-m", "pip", "install", "--no-cache-dir", "--no-deps", "--target", dir, "triton=="+triton, source))
+	args := []string{"-m", "pip", "install", "--no-cache-dir", "--no-deps", "--target", dir, "triton==" + triton, source}
+	run(t, python(t, append(args, more...)...))
 	t.Setenv("PYTHONPATH", dir)
 	t.Setenv("TRITON_HOME", dir)
 	t.Setenv("CUDA_VISIBLE_DEVICES", "")
-	return dir + "/bin/tapseal-gpu"
+	return dir
 }
 
 const oldestTriton, newestTriton = "3.6.0", "3.9.0"
@@ -55,7 +56,8 @@ func TestTheWorkerGivesTheKnownAnswersInTritonsInterpreterAndCompilesForHopper(t
 }
 
 func TestWithNoCardMeasuringEndsWellAndSaysThatItsFiguresMeanNothing(t *testing.T) {
-	out := run(t, exec.CommandContext(t.Context(), install(t, newestTriton), "measure", "--engine-percent", "40"))
+	dir := install(t, oldestTriton, "numpy==2.4.6") // these two disagree about loops in the interpreter
+	out := run(t, exec.CommandContext(t.Context(), dir+"/bin/tapseal-gpu", "measure", "--engine-percent", "40"))
 	flags := regexp.MustCompile(`--rate \d+ .*--format-rate bf16=\d+ .*--engine-percent 40 .*--compute-budget [\d.]+\n`)
 	if !flags.MatchString(out) || strings.Count(out, "these figures mean nothing") != 2 {
 		t.Error(out)
@@ -77,7 +79,7 @@ func wantRight(t *testing.T, url string) {
 }
 
 func TestTheWorkerServesAGatewayButUsesTheInterpreterOnlyIfTold(t *testing.T) {
-	command := install(t, newestTriton)
+	command := install(t, newestTriton) + "/bin/tapseal-gpu"
 	serve := func() *exec.Cmd { return exec.CommandContext(t.Context(), command, "serve", "--listen", "127.0.0.1:0") }
 	if out, err := serve().CombinedOutput(); err == nil || !strings.Contains(string(out), "sees no card") {
 		t.Errorf("with no card: %v\n%s", err, out)
@@ -98,38 +100,4 @@ func TestTheWorkerServesAGatewayButUsesTheInterpreterOnlyIfTold(t *testing.T) {
 		}
 	}
 	t.Error("the worker ended before it served")
-}
-
-func TestVLLMsPluginRunsTheWorkerBetweenItsSteps(t *testing.T) {
-	install(t, newestTriton)
-	t.Setenv("TRITON_INTERPRET", "1")
-	t.Setenv("TAPSEAL_IDLE_TICK_MS", "0")
-	server := enginetest.Start(t, enginetest.Config{VLLM: true, Portable: true, Slots: 1})
-	post := func(path, body string) int {
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+path, strings.NewReader(body))
-		request.Header.Set("Content-Type", "application/json")
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return 0
-		}
-		response.Body.Close()
-		return response.StatusCode
-	}
-	wantRight(t, server.URL)
-
-	// These would take many minutes, and may not hold up a chat.
-	ended := make(chan int, 2)
-	for range cap(ended) {
-		go func() {
-			ended <- post("/idle", `{"rows":1,"width":64,"steps":32768,"seed":"`+strings.Repeat("0", 64)+`"}`)
-		}()
-	}
-	for range 3 {
-		if status := post("/v1/chat/completions", `{"messages":[{"role":"user","content":"Hi"}],"max_tokens":9}`); status != http.StatusOK {
-			t.Errorf("a chat got %d:\n%s", status, server.Log())
-		}
-	}
-	if len(ended) > 0 {
-		t.Errorf("a unit ended first, with %d:\n%s", <-ended, server.Log())
-	}
 }

@@ -157,6 +157,8 @@ class Tiling:
             kernel = described_step
             inputs = TensorDescriptor.from_tensor(x, [self.m, k]), TensorDescriptor.from_tensor(w, [self.n, k])
         launch = kernel[(triton.cdiv(rows, self.m) * triton.cdiv(width, self.n),)]
+        if not card.REAL:
+            width = tl.constexpr(width)  # with NumPy from 2.4, Triton 3.6's interpreter cannot loop up to a variable
         launch(*inputs, following, sums, rows, width, self.m, self.n, k, num_warps=self.warps, num_stages=self.stages)
 
 

@@ -143,7 +143,7 @@ def terms(bare: dict[str, float], worker: list[float], engine_percent: int) -> T
 def measure(seconds: float, engine_percent: int) -> None:
     """Prints the figures. Each product is timed for so many seconds, and each window of the worker for twice that."""
     print(torch.cuda.get_device_name() if card.REAL else NO_CARD)
-    seconds *= card.REAL
+    seconds = seconds if card.REAL else 0
     runner = choice.fastest(print)
     bare = bare_rates(seconds)
     with_zeros = bare_rate("int8", choice.USUAL.rows, choice.USUAL.width, seconds, zeros=True)

@@ -90,7 +90,7 @@ class Runner:
                 yield
 
         sums = torch.zeros(rows, dtype=torch.int32, device=card.DEVICE)
-        copies = torch.empty(2, rows, dtype=torch.int32, device="cpu", pin_memory=card.REAL)  # for even and odd steps
+        copies = torch.empty(2, rows, dtype=torch.int32, device="cpu", pin_memory=sums.is_cuda)  # even and odd steps
         hashes = [hashlib.sha256(b"tapseal/v2/idle-result\n" + key) for _ in range(bands)]
 
         def absorb(number: int, chosen: slice) -> None:
