@@ -128,13 +128,20 @@ func (c *Client) FollowProgress(ctx context.Context, status Status) {
 }
 
 // AmendmentSaver returns a function that saves self's accord for [WithSavedAmendments], if that has changed. The
-// function is safe for concurrent use. It writes the whole file at first, which mends a torn end, and then appends.
+// function is safe for concurrent use. It writes the whole file at first, and then appends. Its first call also writes
+// any file that is there again, which mends damage, unless that has later amendments.
 func AmendmentSaver(self *node.Self) func() {
 	var saving sleep.Mutex
 	saved, path, written := self.Accord(), filepath.Join(self.Dir, amendedFile), false
+	mend := sync.OnceFunc(func() {
+		if _, err := os.ReadFile(path); err == nil && uint64(len(config.SavedAmendments(path))) <= saved.AmendmentCount() {
+			written = config.UpdateAccord(path, saved) == nil // Otherwise the next amendment tries again, and logs why.
+		}
+	})
 	return func() {
 		saving.Lock()
 		defer saving.Unlock()
+		mend()
 		if a := self.Accord(); a != saved {
 			n := saved.AmendmentCount()
 			extends := written && a.UpTo(n) == saved

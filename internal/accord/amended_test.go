@@ -1,6 +1,7 @@
 package accord_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -87,6 +88,29 @@ func TestATornSaveLosesNoEarlierAmendmentAndIsMended(t *testing.T) {
 			t.Errorf("after %s, the file is not the accord: %v", after, err)
 		}
 		os.Remove(path)
+	}
+}
+
+// The node's own accord.toml has every amendment, so it has none to learn.
+func TestADamagedSaveIsMendedAtTheNextStart(t *testing.T) {
+	c := nodetest.New(t, nil)
+	self, first := c.Self("vault-0"), c.Accord
+	path := filepath.Join(self.Dir, "amended.toml")
+	self.SetAccord(c.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ }))
+	if err := errors.Join(os.MkdirAll(self.Dir, 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	quorum.AmendmentSaver(self)()
+	if a, err := config.LoadAccord(path); err != nil || a.Version() != c.Accord.Version() {
+		t.Errorf("the file is not the accord: %v", err)
+	}
+	later := c.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ }) // as if the start could not read the file
+	if err := config.UpdateAccord(path, later); err != nil {
+		t.Fatal(err)
+	}
+	quorum.AmendmentSaver(self)()
+	if quorum.WithSavedAmendments(first, self.Dir).Version() != later.Version() {
+		t.Error("the file has lost an amendment")
 	}
 }
 

@@ -26,6 +26,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 - [One checker that was down at an update took the model out of service](absent-checker-stops-a-model.md)
 - [An office that was cut off served an old `/accord.toml`](accord-file-served-stale.md)
+- [A damaged `amended.toml` was never mended](damaged-amendments-never-mended.md)
 - [Adding vaults between the others stopped every link](added-vaults-stop-service.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
 - [A mistyped epoch could hold up all later amendments](amendment-put-off-for-ages.md)
