@@ -70,7 +70,8 @@ At 1,400 a second, a fifth of a tap goes to waking each millisecond and writing 
 - **A flood made itself look late.** The tap refuses requests that have waited long, and a pipelined request counted its predecessors' waits. Eight connections thus had an eighth of others' requests refused.
 - [Reset streams kept their buffers.](bugs/reset-streams-keep-their-buffers.md)
 
-**What is left.** Under every flood at once on one thread, the test now takes 21 to 87 s, where the first loops took 21. Probably an upload of 8 MiB gets only 64 KiB in each round of some 500 heavy connections; we did not confirm that.
+**What is left.** Under every flood at once on one thread, the test now takes 21 to 87 s, where the first loops took 21. The difference is all before the test's measurement begins: it waits until each flood has written one whole message. In two slow runs the first upload of 8 MiB took 43 and 73 s,
+and the rest took its usual 10. An upload gets 64 KiB in each round of some 500 heavy connections, so it is quick only if it starts before those do. That is the fair share, and we left it.
 A probe that shares a flood's address still waits behind that flood's live handshakes.
 
 ## Tests that were replaced

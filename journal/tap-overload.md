@@ -43,6 +43,8 @@ A quiet tap runs one thread, and took a third of a second to get more. Its loop 
 
 ## What is still missed
 
+[A later entry](tap-window.md) has the present figures.
+
 The last two changes were not timed at 80,000 a second: that run outlasted its time limit. The refusals' p99 was far above the aim of 20 ms in every run.
 
 `TestATapThatIsShortOfProcessorTimeRefusesAtOnce` still fails. It sends 20,000 a second for 2 s to a tap with one thread. On the quiet machine about 2,200 were answered and 38,000 refused,

@@ -85,7 +85,7 @@ type releaseBasis struct {
 
 // soFar is what a receipt needs, for the text that a stream's client has got, in case it gets no more.
 //
-// To copy a path for every token would take a twentieth of a tap's time. So a stream shares its latest frame's tree, and takes
+// To copy a path for every token would take up to a twentieth of a tap's time. So a stream shares its latest frame's tree, and takes
 // its own path only once it has stalled, since each of many stalled streams could otherwise keep another tree in memory.
 type soFar struct {
 	*releaseBasis
