@@ -1,6 +1,6 @@
 # Where the time of gateways and vaults goes
 
-**The problem.** [At 40,000 chats a second](the-new-path-timed.md) a gateway added about 98 µs to the stand-in model's 105, and the vaults took 42. To be as cheap as nginx, the two had to lose about 70. They have lost about 37.
+**The problem.** [At 40,000 chats a second](the-new-path-timed.md) a gateway added about 98 µs to the stand-in model's 105, and the vaults took 42. To be as cheap as nginx, the two had to lose about 70. They have lost 30 to 37, although a request log has been added.
 
 ## The account
 
@@ -47,6 +47,25 @@ A paced chat has 211 tokens. With 800 a second on one link, at `c89c0074`:
 
 ## What each change gains
 
+These are from VMs of 32 EPYC cores that ran nothing else, with eight HTTPS links and trials of 5 s, in which the builds took turns. Times are in ms to the first token, with nothing subtracted. ‡: the host withheld over half a core.
+
+| At 40,000 a second | Gateway, µs with the stand-in | Vaults | Median | p99 |
+|---|---|---|---|---|
+| Before `e9d37073` | 182‡, 195, 194 | 46‡, 43, 42 | 51‡, 16.6, 15.2 | 805‡, 41, 47 |
+| [Numbered words](numbered-words.md), in segments of 1 MiB | 151‡, 172, 166 | 35‡, 38, 35 | 263‡, 14.7, 13.8 | 1,271‡, 36, 76 |
+| Before `172670e8`; the request log has come between | 180, 181, 183 | 39, 40, 37 | 15.7, 15.9, 14.0 | 43, 40, 31 |
+| Requests gather without waiting for their compression | 184‡, 173, 182 | 37‡, 36, 37 | 33‡, 14.1, 14.1 | 85‡, 29, 27 |
+| On another VM: `c89c0074` | 198‡, 204‡, 193 | 48‡, 44‡, 42 | 20.5‡, 20.8‡, 15.0 | 359‡, 57‡, 41 |
+| There, all but the radix sort, with the tap's changes of that time | 169, 177‡, 163 | 37, 37‡, 36 | 15.9, 19.1‡, 14.2 | 37, 54‡, 27 |
+
+So the coder saved about 25 µs and the vaults 6, and the gathering 4 to 10 ms at p99. Sharing scratch space among segments was not timed by itself.
+
+Sending large requests once in a long round, and not every 4 ms, took the vaults from 192 µs to 171 and 181 at 1,875 agents' calls a second, and from 517 syncs a second to 400 and 441. The first figure is of one trial.
+
+On a usual link of `distance`, in one pair of runs side by side on a slow host, a gateway went from 1,561 µs a request to 1,427, and encoding from 0.9 ms to 0.6. The added delay did not move: 14.3 and 32 before, 14.8 and 32 after. Two runs on a calmer host gave 12.3 and 20, and 12.6 and 21.
+The link stored 0.78 for each new byte, in the one run that waited for its last answers, against 0.95 to 0.97. Runs that do not wait gave 0.90 and 0.92, against 1.10. Much of that is [the benchmark's small vocabulary](numbered-words.md#the-options).
+
+The busiest link's first token took 22.4 and 82 on the slow host, and then 18.9 and 46 twice. The tap's changes share in those.
 
 ## What lost
 
@@ -88,6 +107,19 @@ On the busiest link of `distance`, encoding takes 0.5 ms at the median and 3.3 a
 
 ## Under faults, and agents
 
+All but the last row are of `tapseal bench --distance --interrupt`. The first run of a fault was on a host that withheld 0.3 to 0.4 cores.
+
+| | Target | Runs |
+|---|---|---|
+| A frozen rack: the slowest first token | 100 | 251, 78, 91, 70 |
+| A gateway 90% frozen: the first token's p99 | 150 | 69, 46, 39 |
+| There, the longest gap's p99 | | 607, 402, 411 |
+| Agents' calls that take 20 ms to read: added median, p99 | 17, 25 | 14.3, 19.5, in one run |
+| 1,875 agents' calls a second among 12,500 requests: added cores | 7: missed | 9.2, 9.1 |
+
+New requests leave a frozen gateway. The answers that it has begun stay there, with a tenth of its processor time, and take 5 s longer.
+
+At 1,875 calls a second, the chats' first tokens took 145 to 325 ms at p99 because of [a bug in the tap](bugs/slices-ran-up-a-wait.md), and now take 31 and 25, or 190 on a starved host. The bare server takes 5. Of the 16.4 cores, taps take 5.9, gateways 7.1 with the stand-in, vaults 2.2 and replicas 1.2; the bare server takes 7.2.
 
 ## What stands in the way
 
