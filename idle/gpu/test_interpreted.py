@@ -50,6 +50,12 @@ class Units(unittest.TestCase):
             runner = unit.Runner(step)
             self.assertEqual({task: runner.result(task) for task in KNOWN}, KNOWN, step)
 
+    def test_each_kind_of_step_gives_the_known_answer_of_a_wide_unit(self) -> None:
+        with mock.patch.object(card, "REAL", True):
+            [(task, result)] = [known for known in choice.known_answers().items() if known[0].width == 1024]
+        for step in kernels.steps()[:3]:
+            self.assertEqual(unit.Runner(step).result(task), result, step)
+
     def test_slices_that_cut_through_bands_change_no_bit(self) -> None:
         for step in kernels.Library(), STEP:
             with mock.patch.object(unit, "slice_height", return_value=128):
