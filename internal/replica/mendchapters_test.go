@@ -350,6 +350,9 @@ func TestALaneThatALostEpochClosedStaysClosedAndAccusesNobody(t *testing.T) {
 	if at := state.Locate(lane, 7, state.Seal); state.IsOpen(lane) || !at.Expired {
 		t.Errorf("the lane is open, or a receipt's record is at %+v", at)
 	}
+	if _, closed := state.Closed(lane); !closed {
+		t.Error("the lane passes for one whose number was skipped")
+	}
 }
 
 // Otherwise it would go on calling a receipt expired that is beyond the lane's end.

@@ -41,7 +41,11 @@ func TestRealStreamsWaitThroughOutagesOfTwentySeconds(t *testing.T) {
 		mend()
 	}
 	serve()
-	counts := stop().Counts()
+	result := stop()
+	counts := result.Counts()
+	for _, group := range result.Groups {
+		t.Log(group.Reasons)
+	}
 	c.WantClean()
 	receipts := c.Receipts(history)
 	t.Logf("%+v, and the receipts are %v", counts, receipts)
