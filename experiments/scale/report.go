@@ -66,7 +66,9 @@ func addUp(records []record, session, trial int, group load.Group) (*total, erro
 	return t, nil
 }
 
-func newResult() *load.Result { return &load.Result{Groups: map[load.Group]*load.GroupResult{}} }
+func newResult() *load.Result {
+	return &load.Result{Groups: map[load.Group]*load.GroupResult{}, Links: map[string]*load.LinkResult{}}
+}
 
 func (c reportCmd) Run() error {
 	sessions, err := readTimetable(c.Dir)
