@@ -80,3 +80,81 @@ A site of agents, with 12,500 requests a second on 32 links, added 20 ms at the 
 
 At `dd5e2247`, four machines of 4 cores lost their unsynced writes and their processes at once, six times in 170 s. Links were cleartext, and epochs took 5 s. A fifth machine sent 100 paced requests a second, 3% of them agents', with a receipt for every release.
 All 14,590 saved receipts were sealed, those of cut streams included. All 38,439 samples matched, which is over two for each exchange. The only findings were 12 outages.
+
+## 4. After the tuning: a third fewer cores, and the delay still missed
+
+The new build is `87e753b1`, with [a cheaper token](tap-costs.md), [no zstd](numbered-words.md) and [a second thread in a busy replica](many-links.md). It lacks [the tap's window](tap-window.md), and looked at its clients every 2 ms, which was later taken back.
+We started 142 VMs, and kept the 121 whose hosts stole least in 12 s of a synthetic load. That did not help: **the hosts withheld 46 to 89 cores, and starved other machines in each trial.** One replica lost half of its machine, and a second did in three trials. Every sample matched, and no answer was wrong.
+
+| In the order run | p50, p99 | Added: p50 | p99 | Links' added p99: half, 90%, last | Refused | The audit's cores | Floor | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| Bare, new | 4.4, 40 | | | | 0 | | 4.4 | 46 |
+| `bab205ae` | 26.2, 84 | 22 | 44 | 37, 82, 212 | 0 | 70 | 4.0 | 57 |
+| New | 34.8, 118 | 30 | 78 | 57, 100, 931 | 0 | 45 | 10.7 | 78 |
+| `bab205ae` | 31.3, 620 | 27 | 579 | 53, 145, 1,566 | 0 | 71 | 4.0 | 89 |
+| New | 24.2, 206 | 20 | 165 | 29, 96, 1,018 | 2,810 | 51 | 4.7 | 77 |
+| `bab205ae` | 33.6, 182 | 29 | 141 | 50, 123, 905 | 0 | 70 | 10.1 | 67 |
+| New | 28.4, 113 | 24 | 72 | 41, 110, 418 | 0 | 48 | 8.2 | 70 |
+| Bare, `bab205ae` | 4.7, 39 | | | | 0 | | 3.4 | 58 |
+| Bare, new | 5.5, 72 | | | | 0 | | 5.6 | 80 |
+
+**The audit's cores fell from 70 to 48,** against an aim of 40. The bare servers took 49 to 53, so the fall is the audit's own. Taps went from 57 to 46, and gateways from 48 to 38. The benchmark's text [flatters the new compression](numbered-words.md).
+**No gain in delay is shown:** the ranges overlap, and follow the floor. The only refusals were on one tap whose host stole four of its six cores.
+
+**The table,** for the new build's second trial:
+
+| Stage | The least | A typical request | The slowest 1% | Nodes' means: half, 90%, last | Nodes' p99s: half, 90%, last |
+|---|---|---|---|---|---|
+| Tap and link | 0 | 0.5 | | | |
+| Waiting for a round | 0 | 3.6 | | | |
+| Retaining | 3.4 | 6.6 | 29 | 7.0, 10.6, 35 | 22, 32, 154 |
+| of which encoding | | 0.6 | 3.3 | 0.6, 0.9, 3.8 | 2.0, 6.8, 55 |
+| Committing | 3.4 | 6.8 | 43 | 7.0, 10.1, 86 | 20, 31, 468 |
+| of which a replica's sync | | 1.3 | 26 | 1.5, 9.8, 9.8 | 8, 51, 51 |
+| Releasing | 0 | 0.5 | 2.6 | 0.5, 0.8, 3.4 | 1.7, 4.9, 52 |
+| **Added** | **6.8** | **20** | **165** | | 29, 96, 1,018 |
+
+The first two rows are from a quarter of the [request log](../docs/operate/requests.md). The least is twice the lowest floor of that day, and twice this trial's own is 9.4.
+
+| Hosts, without the busiest tenth | Computing | Kernel and interrupts | Stolen | Idle | Time with a task waiting for a core; for a disk | Packets and MB a second |
+|---|---|---|---|---|---|---|
+| Tap and gateway | 18% | 15% | 7% | 59% | 12%; 1% | 13,700; 28 |
+| Vault | 9% | 28% | 10% | 52% | 24%; 10% | 15,400; 18 |
+| Replica (all four) | 7% | 18% | 15% | 57% | 17%; 5% | 27,700; 15 |
+| The busiest tenth of the taps' | 16% | 15% | 45% | 24% | 29%; 4% | 9,400; 27 |
+
+The six slowest links each lost 1.5 to 4.0 cores at their tap or generator, against 0.7 for the median link. The ten that lost under a quarter of a core added 27 ms at the median, and 32 at worst.
+
+**What stands in the way.** Encoding and releasing are now half of what they were, and together about 1 ms. The other 17 are a round, and two waits for the slower part of a quorum: the eighth vault of nine, and the third replica of four. Each takes about 1.5 times the floor of its own trial.
+On hosts that withhold a tenth of their time, the floor's own p99 was 12 to 40 ms, and the bare server's 39 to 72. So these machines cannot show 25 ms for any design with two synced round trips, and we have not had steadier ones.
+The levers that are left change the design: [committing and retaining at once](overlap.md) is unsafe, and [a log of the last seconds in four copies](gateway-account.md#what-stands-in-the-way) would wait for fewer vaults.
+
+## 5. Ten minutes, losing a replica and then a rack
+
+The same build and machines. A replica was cut off after 400 s, and six vaults, a whole rack, after 500 s. The rack's gateways lived on. The hosts stole 66 cores.
+
+| | p50, p99 | Whole answer, p99 | Longest gap, p99 | The median link's p99 | Answered | Refused | Failed | Matches |
+|---|---|---|---|---|---|---|---|---|
+| Audited | 28.2, 128 | 182 | 182 | 97 | 23,834,289 | 2,320 | 3 | 12,203 of 12,203 |
+| Added to the two bare trials before it | 24, 88; 23, 56 | 121; 18 | 57; 36 | 84; 76 | | | | |
+
+| A second's p99 | Median | Worst | Refused or failed |
+|---|---|---|---|
+| Before the faults | 116 | 984 | 1,374 |
+| Without the replica | 107 | 318 | 63 |
+| And without the rack | 121 | 384 | 886 |
+
+Neither fault refused a request as it struck, and neither stands out from the hosts' own stalls: the worst seconds just after them had 290 and 384. Nine in ten refusals were on the busiest link and one other. The audit took 45 to 49 cores.
+The three failures were connections that closed, on three links. We have not traced them. No bare trial followed, and the last one before it had ended five minutes earlier.
+
+## 6. A site of agents
+
+On 89 of those machines, with 32 links, for 165 s with epochs of 100 s. It carried 12,500 requests and 564 MB a second. Of 1,996,577 requests 566 were refused, all by one tap whose host stole 3.7 of its six cores. None failed, and all 600 samples matched.
+
+| | Agents: p50, p99, the median link's p99 | Chats | Floor | Stolen |
+|---|---|---|---|---|
+| Bare, for 15 s | 8.5, 37, 22 | 4.3, 24, 12 | 4.0 | 32 |
+| Audited | 37.6, 302, 90 | 24.9, 230, 67 | 5.7 | 51 |
+
+That is missed by far, and the first twelve seconds had p99s of up to 4.9 s, on that one tap. The audit took 38 cores, where [it had taken 57](last-runs.md) on other machines. We did not run `bab205ae` beside it.
+Gateways wrote 86 MB of shards a second for 88 MB of new text, so **0.97 for each new byte,** which misses 0.9. Shared text is written again every few epochs, so epochs of five minutes should store less.
