@@ -239,6 +239,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [cost-of-format-6](cost-of-format-6.md) | What did the fixes of losses and outages cost? | Nothing that three alternating runs at 20,000 a second could show |
 | [health](health.md) | How does a balancer learn that a tap cannot serve, and how do its clients leave? | `/health` follows every refusal, damped and counted where the operator causes it. Each connection has a tenure |
 | [request-log](request-log.md) | How does the operator learn what happens to its requests, and nothing of the probes? | Taps tell each ending's times, and carry an office's bulletin that has no grade |
+| [sizing](sizing.md) | How large must a site and its checkers be? | Four measured costs for each role, in one command |
 | [balancers](balancers.md) | What do nginx and Traefik need of a tap? | It holds requests while it starts, answers `/health` in the clear, and can take addresses from `X-Forwarded-For` |
 | [kubernetes](kubernetes.md) | How can a disruption budget let one rack go, and no second one? | It allows any three vaults, and a larger rack is named |
 | [drains](drains.md) | How can a tap restart and fail no request? | It closes its port if it has a balancer, signs that it is draining, and waits for its answers |

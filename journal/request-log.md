@@ -31,6 +31,8 @@ One gateway served 4,000 chats a second at full speed, on three cores of a very 
 | That, at 50 tokens a second and 300 chats a second (one run) | 0.9% | 1.3% | |
 | That, with a span for every request, and no collector (one run) | 13% | 25% | 28 |
 
+On a quiet VM of 32 AMD EPYC cores, at 30,000 a second, the chosen design took 1.3% of the gateways' samples, or 2.4% without the stand-in's. In front of llama-server it took 0.2%. Each is one run.
+
 **We guessed that hashing and formatting were the cost.** In a loop, all of the first design took 1.3 µs. The rest was the cache: a request's state was touched five times, by three goroutines, and was cold each time. [A patch](../experiments/requestlog/direct.patch) brings the second design back.
 
 Spans are off by default for that cost. OpenTelemetry's library is at the version that gRPC already asks for, since the newest would have raised three of the tap's modules.

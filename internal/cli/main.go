@@ -40,6 +40,7 @@ type Commands struct {
 
 	Keys    keysCmd    `cmd:"" group:"Deploying" help:"Make one party's keys."`
 	Accord  accordCmd  `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`
+	Size    sizeCmd    `cmd:"" group:"Deploying" help:"Work out the nodes, cores and disks that a load needs, and the checkers' engines."`
 	Engine  engineCmd  `cmd:"" group:"Deploying" help:"Check that an inference server replays exactly, or make its profile."`
 	Idle    idleCmd    `cmd:"" group:"Deploying" help:"Do idle work on this machine's cores, or measure their peak."`
 	Genesis genesisCmd `cmd:"" group:"Deploying" help:"Write a replica's first state. Run it once, when the accord is new."`

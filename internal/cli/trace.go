@@ -25,8 +25,9 @@ import (
 
 // traceCmd reads the gateways' request logs. docs/operate/requests.md explains the stages.
 type traceCmd struct {
-	ID string `arg:"" optional:"" help:"The client's X-Request-Id, or its response's id (default: compare the slowest 1% of recent requests with the rest)."`
-	ClientFlags
+	ID  string   `arg:"" optional:"" help:"The client's X-Request-Id, or its response's id (default: compare the slowest 1% of recent requests with the rest)."`
+	Dir string   `type:"path" placeholder:"D" help:"The folder that holds accord.toml and keys/."`
+	As  string   `placeholder:"NAME" help:"Use this node's key."`
 	Log []string `type:"existingfile" sep:"none" placeholder:"FILE" help:"Read this request log, and ask no gateway. May be repeated."`
 	OutputFlags
 }
@@ -80,8 +81,10 @@ func (c traceCmd) find(ctx context.Context, id string) (texts [][]byte, _ error)
 	}
 	if len(c.Log) > 0 {
 		return texts, nil
+	} else if c.Dir == "" {
+		return nil, errors.New("give --dir, to ask the gateways, or --log")
 	}
-	_, inside, err := c.selves()
+	_, inside, err := ClientFlags{Dir: c.Dir, As: c.As}.selves()
 	if err != nil || inside == nil {
 		return nil, cmp.Or(err, errors.New("only the operator can trace a request: give --dir a folder with a gateway's or a vault's key"))
 	}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// Only a frame that waits for longer than slowVaults names the vaults that were late.
-	slowVaults = 10 * time.Millisecond
+	slowVaults = objective
 	// The log's goroutine takes this many events without waiting for its turn, so that it never runs for long.
 	manyEvents = 1024
 )
@@ -179,7 +179,7 @@ func (c *Conn) Retained(frame uint64) {
 	}
 	var late []string
 	if took := now - c.flushed[0].at; took > slowVaults {
-		late = c.log.lateVaults(took / 2)
+		late = c.log.lateVaults(took * 3 / 4)
 	}
 	c.events.late = append(c.events.late, late...)
 	c.add(event{kind: retained, number: frame, at: now, a: uint32(len(late))})
