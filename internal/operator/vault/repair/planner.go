@@ -157,7 +157,14 @@ func (p *Planner) resetCursors() {
 // Request returns what to ask a peer next.
 func (p *Planner) Request(peer string) *vaultpb.InventoryRequest {
 	request := &vaultpb.InventoryRequest{From: p.cursors[peer], Home: p.self, Ring: p.conditions.Rings.Current()}
-	for lane := range p.state.IncompleteLanes {
+	lanes := map[wire.LaneID]bool{}
+	maps.Copy(lanes, p.state.IncompleteLanes)
+	for _, item := range p.incomplete { // A recipe on an old disk may have expired, and its sources with it.
+		for user := range item.users {
+			lanes[user.Stream.Conn.Lane] = true
+		}
+	}
+	for lane := range lanes {
 		request.Lanes = append(request.Lanes, &vaultpb.Watermark{Tap: lane.Tap, Lane: lane.Number})
 	}
 	return request

@@ -24,6 +24,9 @@ func (emptyStore) Refilling() bool                          { return false }
 
 var letters = strings.Split("abcdefghi", "")
 
+// settledTap is the tap whose lanes the peers have pruned. They say so if they are asked.
+const settledTap = "tap-9"
+
 // runRounds gives vault a some rounds in which all but the silent peers answer, with the shards that they hold.
 func runRounds(p *Planner, c Conditions, silent string, held map[string]shard.Shard) Report {
 	now := p.began
@@ -37,6 +40,11 @@ func runRounds(p *Planner, c Conditions, silent string, held map[string]shard.Sh
 			}
 			if !strings.Contains(silent, peer) {
 				page := &vaultpb.InventoryPage{Listing: listing.Bytes, Ring: c.Rings.Current(), Informed: true}
+				for _, lane := range p.Request(peer).Lanes {
+					if lane.Tap == settledTap {
+						page.Watermarks = append(page.Watermarks, &vaultpb.Watermark{Tap: lane.Tap, Lane: lane.Lane, Oldest: 99})
+					}
+				}
 				p.AddPage(peer, page)
 			}
 		}
@@ -93,6 +101,19 @@ func TestAPackThatIsGoneFromEveryVaultIsMissedAfterAStart(t *testing.T) {
 	p.AddSources(recipe, []shard.Segment{sharedShard(c.Rings, 0).Segment})
 	p.RecipesRead()
 	if r := runRounds(p, c, "", nil); r.Lost == 0 || r.Guessed {
+		t.Errorf("it reports %+v", r)
+	}
+}
+
+// The vault is on an old disk, and no tap has told it what is settled. The recipe is of another lane than its source.
+func TestTheSourceOfARecipeThatThePeersHavePrunedIsNotLost(t *testing.T) {
+	c, p := Conditions{Rings: new(shard.Rings).Next(letters, nil)}, New("a", emptyStore{})
+	runRounds(p, c, "", nil)
+	recipe := &shard.Entry{Header: sharedShard(c.Rings, 1), End: 2}
+	recipe.Header.Needs, recipe.Header.Segment.Stream.Conn.Lane.Tap = 1, settledTap
+	p.AddSources(recipe, []shard.Segment{sharedShard(c.Rings, 0).Segment})
+	p.RecipesRead()
+	if r := runRounds(p, c, "", nil); r.Lost > 0 {
 		t.Errorf("it reports %+v", r)
 	}
 }
