@@ -94,3 +94,27 @@ A token costs a tap about 19 µs in both builds. Over half of the fall in added 
 ## Not run
 
 Paced chats over HTTP/2 or at 2,000 a second, the three faults of `--distance`, agents with `--read-time`, 1,875 agents' calls a second, storage at 20,000, 500 a second, idle, overload, and other APIs.
+
+## After tuning, 40,000 chats a second: `862f2d0b`
+
+The same method, with the [mended generator](many-links.md) for both builds. The delay is the whole answer's. Every sample matched.
+
+| | Target | `bab205ae` | New |
+|---|---|---|---|
+| Stolen cores, in the worst of a run's trials | | 1.54‡, 0.81‡, 0.22 | 2.40‡, 0.16, 0.03 |
+| Added, p99 | 25: missed | 5,273, 890, 347 | 25.7, 25.1, 25.7 |
+| The same, to the first token | | 5,269, 884, 343 | 25.1, 24.8, 25.1 |
+| Added to the first token, median | | 1,490, 65, 24 | 13.8, 13.0, 12.2 |
+| Lost, of 320,000 | 32: met | 5,083, 0, 0 | 0, 0, 0 |
+| All servers' cores | | 18.5, 19.5, 19.7 | 15.9, 15.7, 15.1 |
+| Added cores, over its own bare server | 4: missed | 6.7, 7.5, 7.7 | 6.2, 6.8, 6.3 |
+| Tap, µs a request | | 224, 188, 189 | 149, 144, 139 |
+| Gateway, with the stand-in | | 228, 216, 218 | 180, 177, 173 |
+| Vaults | | 59, 41, 45 | 36, 37, 33 |
+| Replicas | | 37, 30, 34 | 34, 34, 32 |
+| Bare server | | 299, 303, 302 | 247, 226, 223 |
+| Stored for each new byte | | 0.61, 0.72, 0.71 | 0.49, 0.49, 0.49 |
+| nginx before the new bare server: added cores | | | 3.8‡, 3.8, 3.9 |
+
+The delay is now within a millisecond of its target in each run, and over it in each. The audit still costs 1.7 times what nginx does. Much of the fall in storage is owed to [the benchmark's small vocabulary](numbered-words.md).
+About half of the slowest 1% were on the busiest link. The stages' own p99s were 10 to 11 ms for the vaults, 8 for the round, 6 to 7 for the commit, and 5 to 6 each for the tap and the link.
