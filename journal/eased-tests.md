@@ -83,3 +83,5 @@ Two of the replicas' planted faults went uncaught:
 
 **Refusals without a majority.** `TestWithoutAMajorityTapsRefuseAndThenResume` failed in five of its eight cases, with no response at all. A tap that begins to fail closes its idle connections, at a tick. On the fake clock the test's requests left at that very moment, and crossed the closing, which [the design](health.md#tenures) accepts.
 A request that ends with no byte, and in no time, is now sent once more. It must still get 503 within the same two seconds.
+
+**Real streams through outages** is unchanged, and failed in three runs of three, with 11 to 15 requests whose connections were closed. A tap that begins to fail closes idle connections, and the load generator does not check one that it used in the last 100 ms. With every connection checked, one run passed. With only those checked whose last response was a 5xx, one run failed. Neither change is made.
