@@ -43,4 +43,5 @@ In the last run the tap took 385, replicas 586, gateways 528 and checkers 885. A
 ## Chats beside such bodies
 
 `TAPSEAL_LONG=1 go test -v ./test/clients -run ChatsBeside` sends 200 chats a second, and a body of 32 MiB every two seconds, through one link. It wants the first token within 25 ms at p99, and needs 16 cores.
-**It has not yet run on so many.** With the whole cluster on three busy cores, p99 was 41 ms alone and 343 beside the bodies, which shows only that those cores were full. No chat failed.
+**It fails.** On 22 idle cores, in one run, p99 was 6.6 ms alone and 30.3 beside the bodies. On busy ones it was 23 and 54, and the request log put most of the slow chats' time in the vaults and the commit. No chat failed.
+The cause seems to be the one disk, which all the nodes share: with their folders in memory, on 32 idle cores, one run gave 5.9 and 8.1. That is no pass, since a real vault also syncs the chats behind its share of a large body.

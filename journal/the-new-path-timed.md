@@ -118,3 +118,21 @@ The same method, with the [mended generator](many-links.md) for both builds. The
 
 The delay is now within a millisecond of its target in each run, and over it in each. The audit still costs 1.7 times what nginx does. Much of the fall in storage is owed to [the benchmark's small vocabulary](numbered-words.md).
 About half of the slowest 1% were on the busiest link. The stages' own p99s were 10 to 11 ms for the vaults, 8 for the round, 6 to 7 for the commit, and 5 to 6 each for the tap and the link.
+
+## After tuning, one link of a fleet: `9f940caa`
+
+`--distance --interrupt --duration 12s`, with the three rows side by side as before. **The host was unsteady:** the VM waited 39 to 259 s for its processors in each run, and the bare server's own p99 was 12 to 63 ms. Nothing was lost, and every sample matched.
+
+| | Target | `bab205ae` | New |
+|---|---|---|---|
+| Stolen from the usual link's cores | | 0.56‡, 0.24, 0.09 | 0.53‡, 0.21, 0.18 |
+| A usual link, added to the first token: median | 14: missed | 23.3, 20.0, 18.8 | 17.1, 14.2, 14.4 |
+| p99 | 24: missed | 70.9, 38.7, 32.9 | 41.8, 28.1, 32.8 |
+| To the whole answer, p99 | 25: met once | 34.4, 39.5, 25.2 | 38.6, 35.4, 21.2 |
+| The busiest, nothing subtracted: median | 21: missed | 62.5, 39.6, 34.9 | 37.2, 24.4, 24.8 |
+| p99 | 40: missed | 187, 135, 108 | 111, 60, 67 |
+| Its tap, µs a request | | 1,583, 1,594, 1,591 | 1,419, 1,359, 1,354 |
+| Agents' calls, added: median | 19: missed | 29.5, 25.4, 24.6 | 26.7, 20.4, 19.9 |
+| p99 | 32: met once | 72.7, 36.1, 39.3 | 80.5, 25.7, 39.1 |
+
+Both builds were slower than on [steadier hosts](gateway-account.md#what-each-change-gains). The medians fell by 3 to 25 ms, and the busiest link's p99 by 40 to 75. No gain is shown in the other two p99s.

@@ -145,7 +145,7 @@ The same build and machines. A replica was cut off after 400 s, and six vaults, 
 | And without the rack | 121 | 384 | 886 |
 
 Neither fault refused a request as it struck, and neither stands out from the hosts' own stalls: the worst seconds just after them had 290 and 384. Nine in ten refusals were on the busiest link and one other. The audit took 45 to 49 cores.
-The three failures were connections that closed, on three links. We have not traced them. No bare trial followed, and the last one before it had ended five minutes earlier.
+The three failures were connections that closed, on three links. We have not reproduced them. By a reading of the code, the generator does not send a request again if it meets a tap's GOAWAY, as a real client would. No bare trial followed, and the last one before it had ended five minutes earlier.
 
 ## 6. A site of agents
 
