@@ -56,6 +56,9 @@ func (c *Comparison) Figures() (f Figures) {
 		f.add(outcome, "added_ms", "%.1f", ms(worst))
 		f.add(outcome, "lost", "%d", t.Counts().Sent-t.Counts().Answered)
 	}
+	if n := t.resent(); n > 0 {
+		f.add(outcome, "resent", "%d", n)
+	}
 	f.add(outcome, "added_cores", "%.2f", c.OwnCores())
 	f.add(outcome, "stolen", "%.2f", c.stolen())
 	f.add(outcome, "starved", "%v", c.stolen() > MaxStolen)

@@ -277,6 +277,9 @@ func (t *Trial) String() string {
 		return fmt.Sprintf("%d refused, %d failed; p50 %.1f; p99 %v, unsent %.1f",
 			r.Refused, r.Failed, ms(of.Median()), of.P99(), ms(r.Unsent.At(99)))
 	}), t.Host)
+	if n := t.resent(); n > 0 {
+		text += fmt.Sprintf("; %d sent again after a GOAWAY", n)
+	}
 	if t.Collections > 0 {
 		text += fmt.Sprintf("; the generators collected garbage %d times", t.Collections)
 	}
@@ -311,6 +314,14 @@ func (t *Trial) Cost(roles ...string) (us float64) {
 func (t *Trial) completed() (n int64) {
 	for _, group := range t.Groups {
 		n += group.Completed
+	}
+	return n
+}
+
+// resent returns how often requests were sent again.
+func (t *Trial) resent() (n int64) {
+	for _, group := range t.Groups {
+		n += group.Resent
 	}
 	return n
 }

@@ -56,13 +56,22 @@ type fault string
 
 func (f fault) Error() string { return string(f) }
 
+// maxResends is how often a request goes to a new connection after a GOAWAY has said that it was not processed. Clients'
+// libraries do that by themselves. Its times still count from when it was first due.
+const maxResends = 3
+
 func (c *client) run() {
 	defer c.disconnect()
 	for c.arrival = range c.work {
 		a := &c.arrival
 		c.due = c.Start.Add(a.at)
 		c.sample = sample{tokens: a.answer, stream: a.stream, unsent: time.Since(c.due)}
-		if err := c.exchange(a); err != nil {
+		err := c.exchange(a)
+		for err == errUnprocessed && c.sample.resent < maxResends {
+			c.sample.resent++
+			err = c.exchange(a)
+		}
+		if err != nil {
 			c.disconnect()
 			c.sample.outcome, c.sample.reason = classify(err)
 		}
@@ -99,7 +108,7 @@ func classify(err error) (outcome, string) {
 	switch {
 	case errors.Is(err, errHTTP):
 		return wrong, errHTTP.Error()
-	case err == errLate, err == errNoHTTP2, err == errReset:
+	case err == errLate, err == errNoHTTP2, err == errReset, err == errUnprocessed:
 		return failed, err.Error()
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return failed, "timed out"

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"strconv"
@@ -35,6 +34,8 @@ const (
 var (
 	errNoHTTP2 = errors.New("the server does not speak HTTP/2, or not with so many streams")
 	errReset   = errors.New("stream reset")
+	// errUnprocessed means that the server has done nothing with a request, so that it is safe to send it again.
+	errUnprocessed = errors.New("the server keeps going away")
 )
 
 // A mux is an HTTP/2 connection, which [Config.Streams] clients share. Each client writes its own request, and then
@@ -229,7 +230,7 @@ func (m *mux) upload(s *stream, a *arrival) {
 		s.id, m.nextID = m.nextID, m.nextID+2
 		m.streams[s.id] = s
 		if m.err != nil {
-			m.end(s, m.err)
+			m.end(s, errUnprocessed)
 			m.mu.Unlock()
 			return
 		}
@@ -318,10 +319,12 @@ func (m *mux) deliver(frame http2.Frame) {
 	s := m.streams[frame.Header().StreamID]
 	switch f := frame.(type) {
 	case *http2.GoAwayFrame:
-		m.err = io.EOF
+		m.err = errUnprocessed
 		for id, s := range m.streams {
-			if id > f.LastStreamID {
-				m.end(s, io.EOF)
+			if id > f.LastStreamID && s.head.status != 0 {
+				m.end(s, errHTTP) // It has begun to answer, so that is false.
+			} else if id > f.LastStreamID {
+				m.end(s, errUnprocessed)
 			}
 		}
 	case *http2.WindowUpdateFrame:

@@ -73,7 +73,9 @@ type GroupResult struct {
 	Counts
 	// Completed counts the answers that ended within the measured period, whenever they were due. Under
 	// overload it gives the true throughput, because Answered includes answers that came after the period.
-	Completed  int64            `json:"completed"`
+	Completed int64 `json:"completed"`
+	// Resent is how often a request was sent again, because a GOAWAY said that it was not processed.
+	Resent     int64            `json:"resent"`
 	Tokens     int64            `json:"tokens"`
 	Bytes      Bytes            `json:"bytes"`
 	FirstToken Latency          `json:"first_token"`
@@ -112,6 +114,7 @@ type sample struct {
 	first, gap, total time.Duration
 	unsent            time.Duration // until a client took it up
 	latest            time.Duration // when text last arrived; like first and total, since the request was due
+	resent            int64
 	stream, begun     bool
 }
 
@@ -173,6 +176,7 @@ func (t *GroupResult) record(second int, s *sample) {
 	t.count(s.outcome)
 	at.count(s.outcome)
 	t.Unsent.record(s.unsent)
+	t.Resent += s.resent
 	if s.outcome != answered {
 		t.Reasons[s.reason]++
 		if s.outcome == refused {
@@ -195,6 +199,7 @@ func (t *GroupResult) record(second int, s *sample) {
 // the time from when the request was due until then.
 func (t *GroupResult) interrupted(s *sample, waited time.Duration) {
 	t.Bytes.add(s.bytes)
+	t.Resent += s.resent
 	if s.latest == 0 {
 		t.FirstToken.record(waited)
 		return
@@ -237,6 +242,7 @@ func (r *Result) add(other *Result) {
 		t := r.Group(g)
 		t.add(from.Counts)
 		t.Completed += from.Completed
+		t.Resent += from.Resent
 		t.Tokens += from.Tokens
 		t.Bytes.add(from.Bytes)
 		t.FirstToken.merge(from.FirstToken)
@@ -294,6 +300,9 @@ func (r *Result) Print(w io.Writer) error {
 			g, t.Sent, t.Answered, float64(t.Answered)/r.Seconds, float64(t.Tokens)/r.Seconds, t.Refused, t.Failed, t.Wrong)
 		for reason, n := range t.Reasons {
 			fmt.Fprintf(table, "  %d × %s\n", n, reason)
+		}
+		if t.Resent > 0 {
+			fmt.Fprintf(table, "  %d × sent again, after a GOAWAY\n", t.Resent)
 		}
 		if sent := float64(t.Bytes.New + t.Bytes.Repeated); sent > 0 {
 			fmt.Fprintf(table, "  requests: %.1f MB/s, with %.1f MB new and %.1f MB (%.1f%%) repeated; answers: %.1f MB\n",
