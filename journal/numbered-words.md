@@ -38,6 +38,22 @@ A table of twice the size, and a word that begins at each backslash, then took a
 
 A long repeat would cost a fifth of its size, where the search made it free. Nearly all long repeats in chats are system prompts and earlier turns, so a prompt is compared with the last that began with the same 96 bytes. That reaches across a whole segment, and not 64 KiB. A document that recurs in the middle of prompts is the loss.
 
+## Words for code
+
+Code has names made of several words, and indentation that the first rule cut into pairs of spaces. Only the writer decides where words begin, so we tried other rules with no change of format.
+
+| Size, as a percentage of DEFLATE's fastest | Our Go | Go's, as JSON | Python, as JSON | C++, as JSON | Our documents | *Opticks* |
+|---|---|---|---|---|---|---|
+| The first rule | 109 | 109 | 131 | 134 | 101 | 88 |
+| A word also begins at each capital | 106 | 105 | 130 | 132 | 102 | 90 |
+| At each underscore | 109 | 109 | 128 | 123 | 100 | 89 |
+| Not at a byte that repeats the last | 108 | 109 | 123 | 124 | 100 | 88 |
+| Only at the first letter after other bytes | 112 | 112 | 117 | 114 | 106 | 97 |
+| **Not at a repeat, and also where small letters end** | 104 | 103 | 117 | 116 | 99 | 88 |
+
+That made the rule for backslashes needless. In four pairs of runs on a busy Xeon core, 4,620 bytes of the load took 14.1 to 14.8 µs against 12.4 to 14.3, and were no larger. Python took 16 to 19 against 20 to 21.
+It wins back a third to a half of what code had lost to the search, and the test again allows only 105% for our Go. The rest is long repeats, which only a search finds.
+
 ## What followed from it
 
 - **No tables are sent.** The reader learns each code from the same symbols as the writer. So a block of a few tokens has an overhead of a few bytes, and all frames use this coder.

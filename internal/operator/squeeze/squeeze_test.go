@@ -178,7 +178,7 @@ func TestAStoredStreamStillOpens(t *testing.T) {
 }
 
 func TestProseAndCodeShrinkAboutAsWithDeflate(t *testing.T) {
-	for pattern, percent := range map[string]int{"../../../docs/*/*.md": 105, "../../../core/wire/*.go": 112} {
+	for pattern, percent := range map[string]int{"../../../docs/*/*.md": 105, "../../../core/wire/*.go": 105} {
 		var ours, theirs bytes.Buffer
 		e := new(Encoder)
 		e.Reset(&ours)

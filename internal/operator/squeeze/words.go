@@ -88,15 +88,23 @@ func (e *Encoder) writeWords(text []byte) (taken int, noise bool) {
 	return taken, words > itemSize/16 && 8*len(added) > 7*words
 }
 
-// markStarts sets the top bit of each byte of e.starts at which a word may begin, up to eight bytes beyond the text's end. Those
-// are the bytes 0x0?, 0x2?, 0xc? and 0xe?: spaces, most punctuation, and the start of each character of the scripts that
-// have no spaces. So is a backslash, which begins JSON's escapes. Each word's place depends on the last one's, so this is kept out of that chain.
+// markStarts sets the top bit of each byte of e.starts at which a word may begin, up to eight bytes beyond the text's end. Each
+// word's place depends on the last one's, so this is kept out of that chain. Readers do not know these rules. A start is:
+//
+//   - one of the bytes 0x0?, 0x2?, 0xc? and 0xe?: spaces, most punctuation, and the start of each character of the scripts
+//     that have no spaces. But a run of indentation stays whole. A zero is always a start.
+//   - whatever ends a run of small letters, as the capitals and underscores of a name in code do.
 func (e *Encoder) markStarts(size int) {
+	const each = 0x0101010101010101 // Only the top bit of each byte of the conditions counts.
+	var last, lastSmall uint64
 	for at := 0; at < min(size, itemSize)+8; at += 8 {
 		w := binary.LittleEndian.Uint64(e.text[at : at+8])
-		const each = 0x0101010101010101 // The top bit of each byte of these is clear for a start.
-		byHighHalf, backslash := w<<3|(w^w<<1), (w^'\\'*each)&(0x7f*each)+0x7f*each|w
-		binary.LittleEndian.PutUint64(e.starts[at:at+8], 0x80*each&^(byHighHalf&backslash))
+		separator, small := ^(w<<3 | (w ^ w<<1)), w<<1&(w<<2)&^w
+		differs := (w^(w<<8|last>>56))&(0x7f*each) + 0x7f*each
+		repeats := (w<<2 | w<<4) &^ differs // as a space or a tab can, and no zero
+		endsSmall := (small<<8 | lastSmall>>56) &^ small
+		binary.LittleEndian.PutUint64(e.starts[at:at+8], 0x80*each&(separator&^repeats|endsSmall))
+		last, lastSmall = w, small
 	}
 }
 
