@@ -27,14 +27,27 @@ The fourth's lanes fall between the old lane and the dated one. So a skipped num
 - **Hiding a lane.** Consecutive numbers had ruled that out. Now a seal is invalid if one of its own reports has records of a number that it skips, and a committed record is always in an honest report. A replica also endorses no seal that skips a claim which it holds, so an empty lane still counts as a restart.
 - **Serving under a skipped number.** Replicas take no claim to it from a tap, no records, and sign no voucher, so clients refuse its receipts. A complaint is treated as for any lane that was never opened.
 - **Hiding a gap.** A gap ends when the tap claims any later lane.
-- **A signal.** The number is the second highest of the replicas' clocks, in seconds, when the tap asks. That tells a client when the link restarted, which it sees anyway.
+- **A signal.** The number is the earliest of the tap's and the replicas' clocks, in seconds, when the tap claims it. That tells a client when the link restarted, which it sees anyway.
 - **Using the numbers up.** A thief of a tap's key could. So a tap's claim may be at most a day ahead of the replica's clock.
 
 Old seals keep their rule. The clients in Python and JavaScript never compare two seals, and did not change.
 
+## Wrong clocks
+
+A number is safe if it is above that of every wait in the lost time. At first it was the second highest of the replicas' clocks. Two clocks that were ahead then, or behind now, [lost every answer of the wait](bugs/wrong-clocks-lose-a-dated-lane.md).
+
+| Option | Outcome |
+|---|---|
+| Give no number while the clocks are behind the last seal | Kept. It covers a clock that a power cut has reset, but not one that resumes from the restored disk's last date |
+| Give none unless all clocks agree within some bound | Needs a new constant, and a restore that is quicker than the bound still loses |
+| **Note the latest clock, the tap's included, and wait until the earliest has reached that second** | Chosen. If any one is right, the number lies between the true times of asking and of claiming. Clocks that differ cost as much time as they differ by, and only while a replica is awaited |
+| Lanes with random names and no order | Needs no clock. But seals, pruning and proofs of a missing record all take a lower number to mean a closed lane, and released clients check receipts by it. Not built |
+
+A replica also refuses a new number from before its own start. A tap that was cut off in the middle of a claim could otherwise repeat it after the restore.
+
 ## What is left
 
-The number is unused only if the clocks are later than every wait of the lost time. Replicas whose clocks are behind their last seal give no number, which covers a clock that was reset by the power cut. A clock that is set back by less can still meet such a wait. So the earlier handling stays: `records-lost`, and no accusation.
+If the tap's clock and all three replicas' are wrong alike, a number can still repeat. While lanes are ordered, nothing can prevent that but waiting for the fourth: the two restores then look the same to every running node, so neither can be sure to choose the higher number. That gives `records-lost`, and no accusation.
 
 ## A wrong guess
 
@@ -50,4 +63,4 @@ Replicas that date every seal back gain what they gain by hiding seals: the tap 
 | Test | Change |
 |---|---|
 | `TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth` | Five cases wanted `records-lost`, and now want every answer. It watches for a second root for 8 s, and not 6 |
-| `TestALaneThatARestoredTapOpensAgainIsNoFork`, `TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied` | A number is no longer used twice by itself, so they set the clocks back. Their checks are the same |
+| `TestALaneThatARestoredTapOpensAgainIsNoFork`, `TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied` | A number is no longer used twice by itself, so they set the replicas' and the tap's clocks back. Their checks are the same |

@@ -96,6 +96,7 @@ type Client struct {
 	Cached func(*wire.Accord, []byte, func(*wire.Accord) error) error // if set, it does the work of Verify
 
 	refused atomic.Pointer[wire.LaneClaim] // see OpenLane
+	due     atomic.Uint64                  // see nextClaim
 }
 
 // New returns a client that calls the replicas as self. Whenever a reply shows that the ledger has

@@ -1,12 +1,14 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +26,7 @@ type Link struct {
 	Gap     bool          // whether a majority of replicas has stopped hearing from the tap
 	Silence time.Duration // how long the tap has been silent, in ledger time
 	Running wire.Running  // from the claim to that lane
-	SkipTo  uint64        // the number for its next lane, if that must be a [wire.DatedLane]
+	Dates   [2]uint64     // the earliest and the latest replica's clock, if its next lane must be a [wire.DatedLane]
 }
 
 // Links returns the state of every tap, in the accord's order.
@@ -32,7 +34,8 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (links []Link, _ error) {
 		reply, err := r.Links(ctx, &replicapb.Empty{})
 		for _, l := range reply.GetLinks() {
-			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence), wire.Running{Build: l.Build, Since: l.BuildSince}, l.SkipTo})
+			running := wire.Running{Build: l.Build, Since: l.BuildSince}
+			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence), running, [2]uint64{l.SkipTo, l.SkipTo}})
 		}
 		return links, err
 	})
@@ -85,7 +88,15 @@ func (c *Client) nextClaim(ctx context.Context) (*wire.LaneClaim, error) {
 	if i < 0 {
 		return nil, fmt.Errorf("%w: %s is not a tap", ErrRejected, c.Self.Name)
 	}
-	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: max(links[i].Lane+1, links[i].SkipTo)}}
+	// A dated number is a second that the latest clock has shown since we first asked, and that the earliest has reached.
+	// So if any clock is right, the number is above all that were claimed before, and below all that will be.
+	own, dates := wire.DatedLane(c.Self.Machine.Now()), links[i].Dates
+	dated, due := min(own, dates[0]), min(max(own, dates[1]), cmp.Or(c.due.Swap(0), math.MaxUint64))
+	if dated > 0 && dated < due {
+		c.due.Store(due)
+		return nil, errors.New("a replica is awaited, and this tap's and the other replicas' clocks differ: set them, or start it")
+	}
+	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: max(links[i].Lane+1, dated)}}
 	rand.Read(claim.Nonce[:])
 	claim.Mask = c.LaneMask(claim.Lane)
 	claim.Running = links[i].Running

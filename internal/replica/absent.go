@@ -122,6 +122,18 @@ func (g *guard) checkMayCommit(state rules.State) error {
 	return nil
 }
 
+// checkClaim is like checkMayCommit, for a claim to a lane. A tap that was cut off may repeat a claim that it made in a
+// wait which the disks have forgotten. So a new lane's date must be no earlier than this replica's start.
+func (g *guard) checkClaim(state rules.State, id wire.LaneID) error {
+	if err := g.checkMayCommit(state); err != nil {
+		return fmt.Errorf("%w: %w", rules.ErrNotYet, err)
+	}
+	if state.LacksAReplica() && !state.IsClaimed(id) && id.Number < wire.DatedLane(state.Wall.Add(-g.uptime())) {
+		return rules.ErrConflict
+	}
+	return nil
+}
+
 // checkMayGoOn returns an error if an absent replica may bring a seal that would displace one lane's new records. It
 // ends the lane once the nodes that could rule that out have had time to speak.
 func (g *guard) checkMayGoOn(state rules.State, id wire.LaneID) error {

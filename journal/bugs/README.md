@@ -169,6 +169,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [After a power cut, one dead replica kept every link down](power-cut-with-a-dead-replica.md)
 - [A restore ended the accord if the one current replica started late](late-fourth-replica-ends-the-accord.md)
 - [Three restored replicas lost what they served without the fourth](three-restored-replicas-lose-what-they-serve.md)
+- [Two wrong clocks lost what three restored replicas served](wrong-clocks-lose-a-dated-lane.md)
 - [A vault on an old disk reported a loss of what was rightly pruned](old-recipe-gives-a-false-loss.md)
 - [A tap took forgotten seals for lies](tap-takes-forgotten-seals-for-lies.md)
 - [Losing format 3's proposals in an upgrade stopped the audit for good](lost-proposals-stop-the-audit.md)

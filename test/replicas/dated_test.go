@@ -35,7 +35,7 @@ func (c *testCluster) claimLane(number uint64) error {
 }
 
 // useALaneTwice has the tap open a lane while the fourth replica is awaited, and again after a restore of every other node, in
-// which the replicas' clocks go back too. It returns a release from each, and leaves the fourth off.
+// which their clocks and the tap's go back too. It returns a release from each, and leaves the fourth off.
 func (c *testCluster) useALaneTwice() (lost, later wire.Release) {
 	time.Sleep(2 * time.Second)
 	restore := c.backUpAll(c.allButTheFourth()...)
@@ -48,7 +48,7 @@ func (c *testCluster) useALaneTwice() (lost, later wire.Release) {
 	c.Kill("replica-3")
 	restore()
 	second := time.Now().Add(20 * time.Second).Truncate(time.Second)
-	for _, name := range c.Names("replica")[:3] {
+	for _, name := range append(c.Names("replica")[:3], "tap-0") {
 		c.Skew(name, first.Sub(second))
 	}
 	later = c.startThreeAt(second)
@@ -86,6 +86,133 @@ func TestALaneFromAnEarlierWaitTakesNoRecordsInALaterOne(t *testing.T) {
 		c.WantSealed(answers...)
 		c.wantNoRecordsLost("no lane has two histories")
 	})
+}
+
+// The same, but the copies are from before that wait. The tap, which kept running, hands the replicas its claim again.
+func TestALaneFromAForgottenWaitTakesNoRecordsInALaterOne(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h", "--policy=gap_budget=1h")
+		time.Sleep(2 * time.Second)
+		restored := slices.DeleteFunc(c.allButTheFourth(), func(name string) bool { return name == "tap-0" })
+		restore := c.backUpAll(restored...)
+		c.Crash(c.Names()...)
+		c.startThreeAfterAPowerCut()
+		time.Sleep(2 * time.Second)
+		c.Isolate("tap-0")
+		c.Restart("replica-3")
+		c.WaitSealed(3)
+		c.Kill("replica-3")
+		restore()
+		c.Heal()
+		c.Restart(restored...)
+		c.wantNothingLostOfTheWait()
+	})
+}
+
+// wantNothingLostOfTheWait tries the link while the fourth replica is away and after its return, and wants every answer sealed.
+func (c *testCluster) wantNothingLostOfTheWait() {
+	var answers []bubble.Answer
+	for range 15 {
+		time.Sleep(time.Second)
+		if a := c.Post("tap-0", bubble.Request("Hello", 5, false)); a.Whole() {
+			answers = append(answers, a)
+		}
+	}
+	c.Restart("replica-3")
+	c.WaitReady("replica")
+	answers = append(answers, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
+	time.Sleep(3 * time.Second)
+	c.WaitClosed(c.Progress().Sealed + 2)
+	c.WantSealed(answers...)
+	c.wantNoRecordsLost("no lane has two histories")
+}
+
+// Both the time that a restore loses and the time after it have a wait for the fourth replica, and in one some clocks are wrong.
+func TestWrongClocksLoseNoAnswerWhileOneIsRight(t *testing.T) {
+	longUnderRace(t)
+	for name, skews := range map[string]struct {
+		who         []string
+		lost, later time.Duration
+	}{
+		"the replicas' were ahead":           {[]string{"replica"}, time.Hour, 0},
+		"the replicas' are behind":           {[]string{"replica"}, 0, -50 * time.Second},
+		"all but one replica's were ahead":   {[]string{"tap", "replica-0", "replica-1"}, time.Hour, 0},
+		"all but one replica's are set back": {[]string{"tap", "replica-0", "replica-1"}, 0, -50 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h", "--policy=gap_budget=1h")
+				skew := func(by time.Duration) {
+					for _, who := range skews.who {
+						c.Skew(who, by)
+					}
+				}
+				time.Sleep(2 * time.Second)
+				restore := c.backUpAll(c.allButTheFourth()...)
+				c.Crash(c.Names()...)
+				skew(skews.lost)
+				c.Restart(c.allButTheFourth()...)
+				time.Sleep(15 * time.Second)
+				skew(0)
+				c.Restart("replica-3")
+				c.WaitReady("replica")
+				c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+				c.WaitSealed(c.Progress().Sealed + 2)
+				c.Kill("replica-3")
+				restore()
+				skew(skews.later)
+				c.Restart(c.allButTheFourth()...)
+				c.wantNothingLostOfTheWait()
+			})
+		})
+	}
+}
+
+// A tap that was cut off in the middle of a claim repeats it, perhaps after a restore that has forgotten a seal of that lane.
+func TestAClaimFromBeforeTheWaitIsRefused(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=2", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h")
+		c.WaitSealed(1)
+		before := wire.DatedLane(time.Now())
+		c.Crash(c.Names()...)
+		time.Sleep(2 * time.Second)
+		c.Restart(slices.DeleteFunc(c.allButTheFourth(), func(name string) bool { return name == "tap-0" })...)
+		c.WaitAnswer("tap-1", bubble.Request("Hello", 5, false))
+		if err := c.claimLane(before); err != quorum.ErrConflict {
+			t.Errorf("the claim gives %v", err)
+		}
+		c.must(c.claimLane(wire.DatedLane(time.Now())))
+	})
+}
+
+// A clock that differs costs as much time as it differs by, or until it is set.
+func TestALinkServesWithoutTheFourthReplicaOnceEveryClockHasPassedTheLatest(t *testing.T) {
+	longUnderRace(t)
+	for who, skews := range map[string][]time.Duration{"tap-0": {20 * time.Second}, "replica-1": {-20 * time.Second, 365 * 24 * time.Hour}} {
+		for _, by := range skews {
+			t.Run(who+" "+by.String(), func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
+					c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h", "--policy=gap_budget=1h")
+					c.WaitSealed(1)
+					c.Crash(c.Names()...)
+					c.Skew(who, by)
+					c.Restart(c.allButTheFourth()...)
+					serves := func() bool { return c.Ready("tap-0") == nil }
+					if bubble.Within(18*time.Second, serves) {
+						t.Fatal("the tap serves before the clocks agree on any second")
+					}
+					if by > time.Hour {
+						c.Skew(who, 0)
+					}
+					if !bubble.Within(17*time.Second, serves) {
+						t.Fatal("the tap does not serve")
+					}
+				})
+			})
+		}
+	}
 }
 
 // The lost time has sealed a later date than the clocks now show.

@@ -20,9 +20,10 @@ import (
 //     started. It may have sealed any other lane, or another history of it. Only a tap that is sure to have missed no seal goes on in its lane.
 //   - They take the seals and the lanes that the fourth brings, as any replica does that has lagged. What they have served
 //     goes into the next epoch.
-//   - A wrong clock can give a dated number that is taken, or has been skipped. That lane's records are lost, and it is no fork.
+//   - A number is safe if the tap's clock or any of theirs is right. If all are wrong alike, it can be taken, or have been
+//     skipped. That lane's records are lost, and it is no fork.
 
-// SkipTo returns the number that a tap's next lane must have while a replica is awaited, and otherwise 0. It is 0 too if
+// SkipTo returns this replica's date for a tap's next lane while a replica is awaited, and otherwise 0. It is 0 too if
 // the clock is behind the last seal, as it may be after a power cut.
 func (s State) SkipTo() uint64 {
 	if !s.LacksAReplica() || uint64(s.Wall.UnixMilli())+uint64(time.Minute.Milliseconds()) < s.lastSeal().UnixMilli {
