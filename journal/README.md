@@ -22,6 +22,25 @@ Every review, attack, reading and independent check that these pages mention was
 | [Training sends nothing through a tap](real-cores.md) | Fill spare time with work that can be sampled | On a real core, 24% is unexplained with no training, and 35% with 10% |
 | [Fault tests were slow and flaky](fake-clock.md) | Run the real roles on a fake clock | 2.9 s for a scenario, against 24 |
 
+## Today's design, part by part
+
+Many entries were replaced by later ones. These are the ones to read for how each part works now, and why.
+
+| Part | Read |
+|---|---|
+| The tap's path | [client-loops](client-loops.md), [tap-loops](tap-loops.md), [raw-receipts](raw-receipts.md), and [tap-costs](tap-costs.md) for where its time goes |
+| Gateways and vaults | [rounds-by-load](rounds-by-load.md), [retention](retention.md), [shared-text](shared-text.md), [reused-files](reused-files.md), and [gateway-account](gateway-account.md) |
+| Commits | [commit-path](commit-path.md), [intake](intake.md), and [commit-account](commit-account.md) |
+| Overload, and full disks | [admission](admission.md), [tap-overload](tap-overload.md), [sharing-room](sharing-room.md) |
+| How the replicas agree | [facts](facts.md), [certificates](certificates.md), [ballots](ballots.md), [ledger-time](ledger-time.md) |
+| Recovery from old disks | [recovery-rules](recovery-rules.md), [reminders](reminders.md), [bookmarks](bookmarks.md), [pledges](pledges.md), [dated-lanes](dated-lanes.md) |
+| Serving through faults | [health](health.md), [serving-while-late](serving-while-late.md), [resumed-streams](resumed-streams.md), [racks](racks.md) |
+| Samples and verdicts | [draw](draw.md), [two-draw-keys](two-draw-keys.md), [openings-without-text](openings-without-text.md), [endings](endings.md) |
+| Real engines | [batch-invariance](batch-invariance.md), [engines-at-full-speed](engines-at-full-speed.md), [gpu-recipe](gpu-recipe.md) |
+| Training and signalling | [idle-work](idle-work.md), [engines-share](engines-share.md), [signalling](signalling.md) |
+| Upgrades | [levels](levels.md), [rule-sets](rule-sets.md) |
+| How fast it all is | [measuring-speed](measuring-speed.md), [where-the-time-goes](where-the-time-goes.md) |
+
 ## Every entry
 
 Where a later entry replaced all or part of one, the answer says so.
@@ -115,7 +134,6 @@ Where a later entry replaced all or part of one, the answer says so.
 | [targets-on-many-machines](targets-on-many-machines.md) | Do the paced Accord, a site of agents and the long epoch hold on separate machines? | Nothing is lost, through a lost rack and power cuts. Both targets of 25 ms are missed |
 | [last-runs](last-runs.md) | Where does the time go with 64 paced links, and what do the targets give at full length? | Nothing is lost. Both targets of 25 ms are still missed |
 | [where-the-time-goes](where-the-time-goes.md) | Where do the time and the cores go on 121 machines, beside the least that they could need? | Three times the least at the median, and starved hosts make the tail. The audit's cores fell from 70 to 48 |
-| [ten-questions](ten-questions.md) | Can a stranger learn recovery and compute from the documents? | Ten answers of ten were right, and 20 passages needed a second reading |
 | **Surviving** | | |
 | [repair](repair.md) | Which shard should a vault rebuild, and when may it say that it is ready? | The one that the stripe's recorded placement gives it; only once it lacks nothing |
 | [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |
@@ -270,6 +288,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [following-the-guides](following-the-guides.md) | Do the guides work as written, and the packages outside the checkout? | Most did. Deploying left out the idle worker, a replaced key led in a circle, and npm could not install from git |
 | [newcomer](newcomer.md) | Do the documents alone suffice to read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
 | [stranger](stranger.md) | What does a first reading get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
+| [ten-questions](ten-questions.md) | Can a stranger learn recovery and compute from the documents? | Ten answers of ten were right, and 20 passages needed a second reading |
 | [eased-tests](eased-tests.md) | What became of the tests that had been eased? | Most are strict again, and the rest were checked |
 | [promises-reviewed](promises-reviewed.md) | Which weakened promises are back, and which documents disagreed? | The first five never changed. Each other has an answer |
 | [why-the-limits-stay](why-the-limits-stay.md) | Is each limit one that no design removes? | Six were bugs, and are now known issues |
@@ -298,7 +317,7 @@ Entries are left as they were written. The older ones use these words, and paths
 | book | the ledger's state | notes | metadata |
 | boot, boot id | incarnation, its number | orders | request batch |
 | disguise | probe template | parcel | queued shard |
-| duty, chore | background task | patience | timeout |
+| duty, chore | background task | patience (unless it is the policy's term) | timeout |
 | ending | finish reason | pipe | framed stream |
 | excerpt | record range | place | placement |
 | excuse | deadline extension | pulse | heartbeat |

@@ -28,7 +28,7 @@ the cancellation of a silent stream in that way too. So `went-silent` could only
 ## Who is to blame for a crash
 
 Our first rule was that a failed exchange is the input's fault unless the engine then fails its own check. A crashed engine does fail it, so that rule is enough only if clients cannot crash engines.
-We wrote 57 odd requests by hand. **Seven ended the server**, in four ways: an end token in a message that is continued under a grammar, a circle of references under `allOf`,
+We wrote 57 odd requests, with no generator. **Seven ended the server**, in four ways: an end token in a message that is continued under a grammar, a circle of references under `allOf`,
 a name of 100,000 bytes or more, and arguments nested 200,000 deep. Six more gave no answer within 6 s. The adapter now refuses the seven, but no such list will ever be complete.
 
 | For the crashes that are left, we could | But |

@@ -144,7 +144,7 @@ when a bundle has no previous seal; and how reason 6 relates to a missed reveal.
 The amendments' own tests edit terms through the product's types. `TestTheVersionNeedNotBeTheFirstLine` fails without the fix.
 
 **One false alarm, from the rig.** It fills a disk with a file, and did not sync that file's removal. A power loss brought the file back,
-so the fault never ended. Service resumed two seconds after the file was removed by hand. That did show a price of the start-up rule:
+so the fault never ended. Service resumed two seconds after we removed the file. That did show a price of the start-up rule:
 once every replica has restarted, one full disk out of five stops service until room is made.
 
 ## Faults that destroy nothing
@@ -260,7 +260,7 @@ beside a replica that stayed dead. And the standing was checked only for false a
 The first two cannot be fixed by adding faults to the storms. "No request fails" is true only if nothing else goes wrong at the same time. So each round can now play one
 [scenario](../test/promises/README.md#scenarios) alone. The vaults' scenarios keep the office down, so that nothing new is pruned, and read the shard files with a second parser.
 
-We planted four bugs by hand, once each, to see the new checks fail.
+We planted four bugs in throwaway builds, once each, to see the new checks fail.
 
 | Bug | Scenario | What caught it |
 |---|---|---|
@@ -377,7 +377,7 @@ The check was repeated after format version 2, the one way out and the defences 
 checked nothing of P8, and saw a finding against a replica only when it exported the evidence. It now has `--relays`, `--volume`, the scenario `new-checker-keys`, and [checks of P8 and P9](../test/promises/README.md#checked-by-the-soak).
 The new faults are drawn only on request, so the tests' seeds keep their schedules.
 
-Both checks of P8 failed on bugs planted by hand: a tap that keeps the exchange's number, and a vault that opens a socket to a replica. Our first try at the second bug was not caught, because the product's own dialler refused the connection.
+Both checks of P8 failed on bugs planted in throwaway builds: a tap that keeps the exchange's number, and a vault that opens a socket to a replica. Our first try at the second bug was not caught, because the product's own dialler refused the connection.
 
 **The first runs** had virtual machines with 8 AMD EPYC cores and 32 GB, often two runs to a machine, at load averages of 10 to 75. Minutes are those of the rounds.
 
@@ -459,7 +459,7 @@ and a halted cluster is replaced. Even so, such a cluster audits only a few epoc
 **What counts as hidden.** Our first idea was that a record must be sealed within two epochs of the last one that was published. That is wrong, because seals can run ahead
 of their cosignatures. The time in a seal is no use either, since the soak makes clocks jump. The check goes by cause and effect instead, as `hidden.go` explains, and is on in every run.
 
-**The mode can fail.** We planted a bug by hand in `Seal.checkEntry`, so that replicas cosign a lane that is cut short and closed without a fence. Under `framing-replica` the soak refused
+**The mode can fail.** In a throwaway build we planted a bug in `Seal.checkEntry`, so that replicas cosign a lane that is cut short and closed without a fence. Under `framing-replica` the soak refused
 four bundles, in the first round with a lie. It also reported 1,457 violations of P6 and P9, but at least some of those only follow from the bundles that it had refused.
 Our first version of that bug still required the fence. The replicas refused the seal for that reason, and the soak rightly reported nothing.
 

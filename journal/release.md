@@ -38,7 +38,7 @@ All on one Linux machine with no Kubernetes and no Grafana. [The guide](../docs/
 - The unit ran 23 nodes under systemd 252 in `systemd-nspawn`. It answered 200 requests, restarted a killed vault, and all 461 samples of the closed epochs matched. We expected the
   system-call filter or `MemoryDenyWriteExecute` to stop something, and neither did.
 - The chart's 17 pods ran from the real images, under Podman 4.3 and runc, with a read-only root and no capabilities. Building an image twice gave the same id.
-- Everything that the chart renders, but for the PodMonitor, was decoded strictly with the types of client-go 0.37, once and by hand.
+- Everything that the chart renders, but for the PodMonitor, was decoded strictly with the types of client-go 0.37, once, and outside the tests.
 - GoReleaser 2.17 made a snapshot for amd64 and arm64, and all six programs had the script's bytes.
 
 The dashboard's test first declared an accelerator, to give one panel a number. Idle work made it the heaviest kind of cluster, and on a machine with a load of 450 it timed out once in five runs.

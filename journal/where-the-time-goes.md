@@ -16,7 +16,7 @@ Their traffic goes through tunnels that use their own cores, with a round trip o
 The load is HTTP/2 over HTTPS, the busiest link has 1.9 times the mean, and 200 samples are drawn every 10 s. [The tools](../experiments/scale/README.md) ran each build for 15 s, in turn, with its own generator.
 Times are in ms, to the first token. Stages' times come from the nodes' histograms, whose buckets double, so their percentiles are rough. Stolen time is in cores.
 
-## 1. Before this round's tuning: missed, and hardly better than `bab205ae`
+## 1. Before the tuning: missed, and hardly better than `bab205ae`
 
 The new build is `c89c0074`. **The hosts withheld about 40 cores, where the [last runs](last-runs.md) lost 12,** and one replica lost half of its machine throughout. Every sample matched, and no answer was wrong.
 
