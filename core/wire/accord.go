@@ -195,7 +195,7 @@ func (p *Policy) code(c *canon.Coder) {
 		CodeDuration(c, &d.Duration)
 	}
 	c.U32(&p.Samples)
-	c.U32(&p.MaxBody)
+	p.codeMaxBody(c)
 	c.U32(&p.MaxTokens)
 	c.U32(&p.RestartBudget)
 	c.U64(&p.UnansweredBudget)
@@ -205,6 +205,21 @@ func (p *Policy) code(c *canon.Coder) {
 	c.U64(&p.VolumeBytes)
 	c.U32(&p.MaxSamples)
 	p.Compute.code(c)
+}
+
+// codeMaxBody writes [DefaultMaxBody] as 1. A client has no use for the limit, but those of release 0.1 refuse one over 8 MiB.
+func (p *Policy) codeMaxBody(c *canon.Coder) {
+	n := p.MaxBody
+	if n == DefaultMaxBody {
+		n = 1
+	}
+	c.U32(&n)
+	c.Require(n != DefaultMaxBody, "max_body is written out")
+	if c.Reading() && n == 1 {
+		p.MaxBody = DefaultMaxBody
+	} else if c.Reading() {
+		p.MaxBody = n
+	}
 }
 
 // CodeDuration encodes or decodes a duration as nanoseconds. It rejects a negative one.
@@ -247,7 +262,7 @@ func (a *Accord) check(nodesAreChecked bool) error {
 	audit(p.VolumeSamples == 0 || p.DeclaresVolume() && 2 <= p.VolumeSamples && p.VolumeSamples <= 1<<20 &&
 		p.VolumeSamples%2 == 0, "volume_samples needs a volume, and must be an even number from 2 to %d", 1<<20)
 	audit(0 <= p.Headroom && p.Headroom <= maxSampleMultiple, "headroom must be from 1 to %d", maxSampleMultiple)
-	want(p.MaxBody > 0 && p.MaxBody <= MaxBody, "max_body must be from 1 to %d", MaxBody)
+	want(p.MaxBody > 1 && p.MaxBody <= MaxBody, "max_body must be from 2 to %d", MaxBody)
 	want(p.MaxTokens > 0 && p.MaxTokens <= MaxTokens, "max_tokens must be from 1 to %d", MaxTokens)
 	errs = append(errs, p.Fields.check(), a.checkModels())
 	if !t.areLater() {

@@ -69,3 +69,26 @@ func TestOnlyTermsOfALaterLevelMayHaveUnknownKeysAndATapRunsUnderThem(t *testing
 		}
 	}
 }
+
+// Release 0.1's Go package reads the whole policy, and refuses a max_body of 0, or of over 8 MiB.
+func TestTheDefaultBodyLimitHasOneEncodingWhichTheLastReleasesClientsTake(t *testing.T) {
+	terms := *nodetest.New(t, nil).Accord.Latest()
+	terms.Policy.Samples = 0x01020304 // which comes just before it
+	field := func(n uint32) []byte {
+		return canon.Encode(func(c *canon.Coder) { c.U32(&terms.Policy.Samples); c.U32(&n) })
+	}
+	for limit, written := range map[uint32]uint32{2: 2, 8 << 20: 8 << 20, 32 << 20: 1, 32<<20 + 1: 32<<20 + 1} {
+		terms.Policy.MaxBody = limit
+		data, decoded := canon.Encode(terms.Code), wire.Terms{}
+		if err := canon.Decode(data, decoded.Code); err != nil || decoded.Policy.MaxBody != limit || !bytes.Contains(data, field(written)) {
+			t.Errorf("%d became %d: %v", limit, decoded.Policy.MaxBody, err)
+		}
+		if canon.Decode(bytes.Replace(data, field(written), field(32<<20), 1), decoded.Code) == nil {
+			t.Error("32 MiB has a second encoding")
+		}
+	}
+	terms.Policy.Samples, terms.Policy.MaxBody = 1, 1
+	if _, err := wire.NewAccord(terms); err == nil {
+		t.Error("a limit of one byte would have the identity of the default")
+	}
+}

@@ -51,6 +51,8 @@ func (r *Reveal) Verify(a *Accord) error {
 const (
 	// MaxBody and MaxTokens are the highest [Policy.MaxBody] and [Policy.MaxTokens].
 	MaxBody, MaxTokens = 64 << 20, 1 << 20
+	// DefaultMaxBody is the [Policy.MaxBody] of a new accord.
+	DefaultMaxBody = 32 << 20
 	// LargestOpening is an upper bound on [Accord.MaxOpening].
 	LargestOpening = MaxBody + 17<<20
 )

@@ -32,7 +32,7 @@ func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) 
 		ReceiptWindow:    d(time.Hour),
 		Silence:          d(5 * time.Second),
 		Probe:            d(max(epoch/60, 2*time.Second)),
-		MaxBody:          32 << 20,
+		MaxBody:          wire.DefaultMaxBody,
 		MaxTokens:        131072,
 		MaxAge:           d(time.Hour),
 		GapBudget:        d(max(epoch/60, 30*time.Second)),

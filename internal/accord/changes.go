@@ -102,12 +102,9 @@ func Describe(before *wire.Accord, m *wire.Amendment) []string {
 	return describe(*before.Latest(), m.Terms, models, m.From)
 }
 
-// UpgradeForMaxBody is what to tell whoever raises max_body, or sets it above [EarlierMaxBody].
-const UpgradeForMaxBody = "Releases before 0.2.0 refuse an accord with this max_body. " +
+// upgradeForMaxBody is what to tell whoever raises max_body.
+const upgradeForMaxBody = "Releases before 0.2.0 refuse an accord whose max_body has been raised. " +
 	"So every node needs a later one first, and so does each user of the Go package or of \"tapseal receipt\"."
-
-// EarlierMaxBody is the highest max_body that those releases take.
-const EarlierMaxBody = 8 << 20
 
 // describe adds all the other changes to what is said of the models.
 func describe(was, is wire.Terms, said []string, from uint64) []string {
@@ -126,7 +123,7 @@ func describe(was, is wire.Terms, said []string, from uint64) []string {
 	}
 	policyEffect := describeVolume(&was.Policy, &is.Policy)
 	if is.Policy.MaxBody > was.Policy.MaxBody {
-		policyEffect = strings.TrimSpace(policyEffect + " " + UpgradeForMaxBody)
+		policyEffect = strings.TrimSpace(policyEffect + " " + upgradeForMaxBody)
 	}
 	said = append(said, describeNodes(was.Nodes, is.Nodes, from)...)
 	for _, part := range []struct {

@@ -102,9 +102,6 @@ func (c accordAssembleCmd) Run() error {
 		return err
 	}
 	describe(a)
-	if terms.Policy.MaxBody > accord.EarlierMaxBody {
-		fmt.Printf("%s Otherwise give --policy max_body=%d.\n", accord.UpgradeForMaxBody, accord.EarlierMaxBody)
-	}
 	return nil
 }
 

@@ -78,7 +78,11 @@ func ParseAccord(text []byte) (*Accord, error) {
 		terms = append(terms, u64(number(field))...)
 	}
 	for _, field := range strings.Fields("samples max_body max_tokens restart_budget") {
-		terms = append(terms, u32(uint32(number(field)))...)
+		n := number(field)
+		if field == "max_body" && n == 32<<20 {
+			n = 1
+		}
+		terms = append(terms, u32(uint32(n))...)
 	}
 	for _, field := range strings.Fields("unanswered_budget refusal_budget abort_budget volume_requests volume_bytes") {
 		terms = append(terms, u64(number(field))...)
