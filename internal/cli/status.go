@@ -40,12 +40,15 @@ func (c statusCmd) Run(ctx context.Context) error {
 	}
 	nodes, unchecked, unwell := len(cmp.Or(outside, inside).Accord().Directory().StayingNodes()), 0, 0
 	var answering []string
+	var but string
 	for _, l := range lines {
 		if l.State != health.Down {
 			answering = append(answering, l.Name)
 		}
 		if l.State == health.NotChecked {
 			unchecked++
+		} else if l.State == health.Failed { // It is of the past, and the exit status says whether the nodes work now.
+			but = ", but SAMPLES HAVE FAILED"
 		} else if l.State != health.OK {
 			unwell++
 		}
@@ -74,7 +77,7 @@ func (c statusCmd) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case unwell > 0:
-		const states = "down, not ready, behind, slow, incompatible, degraded, failed, lost or in conflict"
+		const states = "down, not ready, behind, slow, incompatible, degraded, lost or in conflict"
 		return Failed(fmt.Errorf("%s: %d; see docs/operate/runbook.md", states, unwell))
 	case c.JSON:
 	case unchecked == 0:
@@ -84,7 +87,7 @@ func (c statusCmd) Run(ctx context.Context) error {
 	case inside == nil:
 		fmt.Println("The nodes outside the operator's site are well. Its gateways and vaults were NOT checked: only it can do that, inside its site.")
 	default:
-		fmt.Println("The operator's nodes and the taps are well. The other parties' nodes were NOT checked: the operator's keys cannot reach them.")
+		fmt.Printf("The operator's nodes and the taps are well%s. The other parties' nodes were NOT checked: the operator's keys cannot reach them.\n", but)
 	}
 	return nil
 }

@@ -50,6 +50,10 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	if text := c.Must("standing"); !strings.Contains(text, "VIOLATED") || strings.Count(text, "NOT CHECKED") != 2 {
 		t.Errorf("the operator cheats and the accord leaves out two claims, and the standing says:\n%s", text)
 	}
+	harness.Eventually(t, "the operator's status to tell of the mismatches, and yet succeed", func() bool {
+		status := c.Run("status", "--as=vault-0")
+		return status.Exit == 0 && strings.Contains(status.Stdout, "are well, but SAMPLES HAVE FAILED")
+	})
 	file := func(name any) string { return filepath.Join(c.Dir, fmt.Sprint("evidence-", name)) }
 	for _, e := range epochs {
 		c.Must("export", fmt.Sprint("--epoch=", e.Epoch), "--out", file(e.Epoch))
