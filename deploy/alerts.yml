@@ -198,6 +198,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use one of its inference servers; its log says why"
           runbook: docs/operate/runbook.md#an-engine-is-out-of-service
+      - alert: TapsealEngineDiffers
+        expr: tapseal_gateway_engines_differing > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found an inference server with other weights or settings than the accord's; its log names the server"
+          runbook: docs/operate/runbook.md#an-engine-is-out-of-service
       - alert: TapsealCheckerBehind
         expr: tapseal_checker_challenges > 0
         for: 15m
@@ -310,6 +316,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Every tap keeps waiting for {{ $labels.replica }}, which is slow or down; call its party"
+          runbook: docs/operate/requests.md#alerts
+      - alert: TapsealCheckersLackEngines
+        expr: count(tapseal_site_checkers_lack_engines == 1) > 0
+        for: 45s
+        labels: {severity: ticket}
+        annotations:
+          summary: "Two checkers cannot replay some model, and its service will stop if that lasts; call the office"
           runbook: docs/operate/requests.md#alerts
       - alert: TapsealVerdictsStalled
         expr: >-

@@ -15,6 +15,7 @@ type Bulletin struct {
 	Match, Mismatch, Missed uint64 // verdicts, since the accord began
 	LastFailed              uint64 // the last epoch with a mismatch or a missed reveal, or 0
 	Unjudged                uint64 // the first epoch with a sample that is revealed and has no verdict, or 0
+	LackEngines             bool   // two checkers are running, and say that they cannot replay
 	Findings                []FindingCount
 	Signed
 }
@@ -37,6 +38,7 @@ func (b *Bulletin) Body(c *canon.Coder) {
 	for _, n := range [...]*uint64{&b.Epoch, &b.Match, &b.Mismatch, &b.Missed, &b.LastFailed, &b.Unjudged} {
 		c.U64(n)
 	}
+	c.Bool(&b.LackEngines)
 	canon.ListUpTo(c, 1<<14, &b.Findings, func(f *FindingCount, c *canon.Coder) {
 		c.Name(&f.Kind)
 		c.Name(&f.Subject)

@@ -112,6 +112,19 @@ func (c *checker) servableModels() (names []string) {
 	return names
 }
 
+// lacksEngine reports whether some model that is served now has no replayer.
+func (c *checker) lacksEngine() bool {
+	if c.self.Progress() == nil { // It has not heard which epoch is open.
+		return false
+	}
+	for profile := range c.self.Accord().At(c.self.Epoch()).Models() {
+		if !c.pool.offers(profile) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkReplayers returns an error unless the checker can replay every model that is served now, or that an amendment will bring in.
 func (c *checker) checkReplayers() error {
 	if !c.pool.connected() {

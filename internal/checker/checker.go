@@ -145,6 +145,9 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	}
 	self.SetReady(func() error { return cmp.Or(c.checkOpeningKey(), c.checkReplayers(), probes.err()) })
 	self.SetDetails(node.Details{Answer: func(question string) bool {
+		if question == ledger.AskLacksEngine {
+			return c.lacksEngine()
+		}
 		return accord.AnswerAsChecker(self.Secrets, question) || ledger.AnswerAboutReplayers(self, question)
 	}})
 	g, ctx := errgroup.WithContext(ctx)

@@ -233,6 +233,39 @@ func TestAnAliasThatAddsAServerInterruptsNoService(t *testing.T) {
 				t.Fatalf("after %v, %d servers are in service", time.Since(began), r.InService())
 			}
 		}
+		if n := r.Differing(); n > 0 {
+			t.Errorf("%d servers are said to differ from every profile", n)
+		}
+	})
+}
+
+func TestAServerThatDiffersIsCountedApartFromOneThatIsDown(t *testing.T) {
+	_, m := knowing(t, LlamaCpp, 1)
+	a := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{*m} }).Accord
+	synctest.Test(t, func(t *testing.T) {
+		var mended atomic.Bool
+		sound := imitate(1)[0]
+		other := func(w http.ResponseWriter, r *http.Request) {
+			if mended.Load() {
+				sound.ServeHTTP(w, r)
+			} else {
+				respond(200, `{"data":[{"id":"m","max_model_len":200}]}`)(w, r)
+			}
+		}
+		servers := Servers{inMemory(t, sound.ServeHTTP), inMemory(t, other), inMemory(t, respond(503, "loading"))}
+		for _, s := range servers {
+			s.model = m.Name
+		}
+		r := NewRouter(t.Context(), RouterConfig{
+			Servers: directoryOf(servers...), Log: slog.New(slog.DiscardHandler), Terms: func() (*wire.Accord, uint64) { return a, 1 },
+		})
+		for _, differing := range []int{1, 0} {
+			time.Sleep(time.Minute)
+			if in, out := r.Count(); in != 2-differing || out != 1+differing || r.Differing() != differing {
+				t.Errorf("%d servers are in service, %d are out, and %d differ", in, out, r.Differing())
+			}
+			mended.Store(true)
+		}
 	})
 }
 

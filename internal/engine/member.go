@@ -60,6 +60,7 @@ type member struct {
 	// Only watch writes these, except that spotCheck may take the server out of service.
 	inService atomic.Pointer[target] // nil while it is out of service; see setService
 	excused   atomic.Bool            // it is in service, or clients may be the cause that it is not
+	differs   atomic.Bool            // it answers, but not as the profile says
 	served    atomic.Bool            // it has ever been in service
 	status    status                 // at the last poll; only watch reads it
 
@@ -139,6 +140,7 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 		}
 		worked = works
 		misconfigured := errors.Is(err, inference.ErrWrongAnswer)
+		m.differs.Store(misconfigured)
 		// Each restart gets the whole time. Another gateway's client can kill the server again before it has passed this
 		// pool's check.
 		down := min(time.Since(lastWorked), time.Since(m.sight.lastCameBack()))

@@ -316,3 +316,20 @@ func (r *Router) Count() (inService, out int) {
 	}
 	return len(serving), max(len(*to.servers)-len(serving), 0)
 }
+
+// Differing returns how many servers answer, and yet differ from every profile for which they have been tried.
+func (r *Router) Differing() (n int) {
+	differs := map[*Server]bool{}
+	for _, pool := range r.routes.Load().all() {
+		for _, m := range pool.list() {
+			fromOthers, tried := differs[m.server]
+			differs[m.server] = m.differs.Load() && (fromOthers || !tried)
+		}
+	}
+	for _, fromAll := range differs {
+		if fromAll {
+			n++
+		}
+	}
+	return n
+}

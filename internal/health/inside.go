@@ -44,6 +44,8 @@ func surveyReports(ctx context.Context, inside *node.Self, p progress, lines []L
 	const slack = 2                                                                                  // epochs, as in [progress.judge]
 	if p.verdictsOverdue(a) || b.Unjudged > p.Frozen && b.Unjudged+slack < min(b.Epoch, p.Settled) { // Other keys see each checker for themselves.
 		more = append(more, Line{"checkers", Behind, fmt.Sprintf("epoch %d has long been revealed, and still waits for verdicts", p.Frozen+1), checkersAdvice})
+	} else if b.LackEngines {
+		more = append(more, Line{"checkers", NotReady, "two of them cannot replay some model, so its samples will wait for verdicts", checkersAdvice})
 	}
 	if b.LastFailed > 0 && b.Epoch-b.LastFailed <= uint64(failedFor/inside.Policy().Epoch.Duration) {
 		detail := fmt.Sprintf("%d mismatches and %d missed reveals so far, the last in epoch %d", b.Mismatch, b.Missed, b.LastFailed)

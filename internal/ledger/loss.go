@@ -31,3 +31,6 @@ const (
 
 // WorksWithin is how long a replica tries, when it is asked [AskWorksWithout].
 const WorksWithin = 5 * time.Second
+
+// AskLacksEngine is what an office asks a checker: whether it cannot replay some model that is in service.
+const AskLacksEngine = "lacks-engine"

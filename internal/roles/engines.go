@@ -41,6 +41,8 @@ func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn inferen
 		func() float64 { in, _ := r.Count(); return float64(in) })
 	self.Gauge("gateway_engines_out_of_service", "Outside inference servers that are down, or differ from their profile.",
 		func() float64 { _, out := r.Count(); return float64(out) })
+	self.Gauge("gateway_engines_differing", "Those of them that answer, but with other weights or settings than any profile's.",
+		func() float64 { return float64(r.Differing()) })
 	self.Counter("gateway_resumed_total", "Answers that a second server finished, when the first had died.", r.Resumed)
 	self.Metrics.Include(r.WriteMetrics)
 	return r, nil

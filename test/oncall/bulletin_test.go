@@ -131,3 +131,25 @@ func TestTheOperatorIsToldWhomToCall(t *testing.T) {
 		}
 	})
 }
+
+func TestCheckersWithoutEnginesShowBeforeAnyDrawButAbsentCheckersDoNot(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=1h")
+		want := func(when string, lacking float64) {
+			t.Helper()
+			time.Sleep(settled)
+			got, call := c.Metric("gateway-0", "site_checkers_lack_engines"), calls(t, c)
+			if got != lacking || len(call) != int(lacking) || lacking > 0 && call["checkers"] == "" {
+				t.Errorf("%s, the metric is %v, and the operator is told to call %v", when, got, call)
+			}
+		}
+		c.Kill("replayer-0")
+		want("with one replayer down", 0)
+		c.Kill("replayer-1")
+		want("with two replayers down", 1)
+		c.Restart("replayer")
+		want("with the replayers back", 0)
+		c.Kill("checker-0", "checker-1")
+		want("with two checkers down, whose probes have stopped", 0)
+	})
+}

@@ -243,3 +243,16 @@ func TestAFullLogCostsOnlyItsLines(t *testing.T) {
 		}
 	})
 }
+
+// So the stage sets no client apart from the probes that the length of its answer, which the operator knows, does not.
+func TestAnAnswerOfAProbesLengthShowsNothingOfItsReader(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := start(t, 0)
+		for _, streamed := range []bool{false, true} {
+			id := s.ask(bubble.Request("hello", 16, streamed), func(*http.Response) { time.Sleep(10 * time.Second) })
+			if l := s.line("gateway-0", id); l.Ms["reader"] > 0 || l.Ms["total"] > 20 {
+				t.Errorf("the line is %+v", l)
+			}
+		}
+	})
+}

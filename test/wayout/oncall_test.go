@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/enginetest"
 )
 
 const (
@@ -199,27 +201,70 @@ func every(period time.Duration, run func(n int)) (stop func()) {
 	return func() { close(done); running.Wait() }
 }
 
-func TestEachFaultAlertsTheOperatorWithinTwoMinutes(t *testing.T) {
+func (o onCall) chatSteadily() (stop func()) {
+	return every(200*time.Millisecond, func(n int) { harness.Post(o.Links[n%2], harness.Request(fmt.Sprint("hello ", n), 20, true)) })
+}
+
+// A trouble is a fault that somebody on call must hear of.
+type trouble struct {
+	name    string
+	begin   func() (end func())
+	alerts  []firing
+	command string
+	prints  string
+}
+
+// wantAlerts brings on each fault in turn.
+func (o onCall) wantAlerts(alerts func() []firing, faults []trouble) {
 	const within = 2 * time.Minute
-	o := startOnCall(t, "--epoch=10s", "--samples=4")
+	t := o.t
+	for _, fault := range faults {
+		fires := func(want firing) bool {
+			return slices.ContainsFunc(alerts(), func(f firing) bool { return slices.Equal(f, want) })
+		}
+		harness.Eventually(t, "the site to be well before "+fault.name, func() bool {
+			return strings.Contains(o.run("status"), "are well") && !fires(fault.alerts[0])
+		})
+		began := time.Now()
+		end := fault.begin()
+		for _, want := range fault.alerts {
+			for !fires(want) && time.Since(began) < within {
+				time.Sleep(time.Second)
+			}
+			if !fires(want) {
+				t.Errorf("%s: %v does not fire within %v", fault.name, want, within)
+			}
+		}
+		out := o.run(fault.command)
+		t.Logf("%s: after %.0f s, %v fire, and %s prints:\n%s", fault.name, time.Since(began).Seconds(), alerts(), fault.command, out)
+		if !strings.Contains(out, fault.prints) {
+			t.Errorf("%s: that lacks %q", fault.name, fault.prints)
+		}
+		end()
+	}
+}
+
+// No epoch ends meanwhile, so nothing rests on a draw.
+func TestEachFaultAlertsTheOperatorWithinTwoMinutes(t *testing.T) {
+	harness.NeedIsolation(t)
+	served, replayed := enginetest.Start(t, enginetest.Config{}), enginetest.Start(t, enginetest.Config{})
+	inFrontOf := func(s *enginetest.Server) string { // Every host of the test's own network reaches this address.
+		listener := must(net.Listen("tcp", "10.214.9.1:0"))
+		t.Cleanup(func() { listener.Close() })
+		go http.Serve(listener, enginetest.Proxy(t, s.URL))
+		return "wordnet=http://" + listener.Addr().String()
+	}
+	shell(t, "ip address replace 10.214.9.1/32 dev lo")
+	o := startOnCall(t, "--epoch=1h", "--engine="+inFrontOf(served), "--replay-engine="+inFrontOf(replayed))
 	alerts := o.startPrometheus()
-	defer every(200*time.Millisecond, func(n int) { harness.Post(o.Links[n%2], harness.Request(fmt.Sprint("hello ", n), 20, true)) })()
+	defer o.chatSteadily()()
 	time.Sleep(time.Minute)
 	if all := alerts(); len(all) > 0 {
 		t.Errorf("with no fault, these fire: %v", all)
 	}
-	if out := o.run("standing"); !regexp.MustCompile(`^NO VIOLATION SO FAR.*\n[1-9]\d* samples matched, 0 did not`).MatchString(out) {
-		t.Errorf("with no fault, the standing is:\n%s", out)
-	}
 
 	rack, replicas, parties := strings.Fields("gateway-0 vault-0 vault-1 vault-2"), o.names("replica"), strings.Fields("office-0 checker-0 checker-1")
-	for _, fault := range []struct {
-		name    string
-		begin   func() (end func())
-		alerts  []firing
-		command string
-		prints  string
-	}{
+	o.wantAlerts(alerts, []trouble{
 		{"a rack is down", func() func() {
 			o.Kill(rack...)
 			return func() { o.Restart(rack...) }
@@ -252,38 +297,40 @@ func TestEachFaultAlertsTheOperatorWithinTwoMinutes(t *testing.T) {
 		}, []firing{{"TapsealEnginesQueue", ""}}, "trace", "at p99, and 40"},
 
 		{"the checkers' engines are down", func() func() {
+			replayed.Kill()
+			return func() { replayed.Restart(enginetest.Config{}) }
+		}, []firing{{"TapsealCheckersLackEngines", ""}}, "status", "Call Example Inspectorate about checkers."},
+
+		{"a server has wrong weights", func() func() {
+			served.Restart(enginetest.Config{}.Nudged(t))
+			return func() {}
+		}, []firing{{"TapsealEngineDiffers", "gateway-0"}}, "status", "Call your own staff about model wordnet."},
+	})
+}
+
+// These wait for a draw, so the epochs are short.
+func TestWhatOnlySamplesShowAlertsTheOperatorWithinTwoMinutes(t *testing.T) {
+	o := startOnCall(t, "--epoch=10s", "--samples=4")
+	alerts := o.startPrometheus()
+	defer o.chatSteadily()()
+	time.Sleep(time.Minute)
+	if all := alerts(); len(all) > 0 {
+		t.Errorf("with no fault, these fire: %v", all)
+	}
+	if out := o.run("standing"); !regexp.MustCompile(`^NO VIOLATION SO FAR.*\n[1-9]\d* samples matched, 0 did not`).MatchString(out) {
+		t.Errorf("with no fault, the standing is:\n%s", out)
+	}
+	o.wantAlerts(alerts, []trouble{
+		{"the checkers' engines are down", func() func() {
 			o.Kill(o.names("replayer")...)
 			return func() { o.Restart(o.names("replayer")...) }
 		}, []firing{{"TapsealVerdictsStalled", ""}}, "status", "Call Example Inspectorate about checkers."},
 
-		{"a server has wrong weights", func() func() {
+		{"a gateway has wrong weights, and checks nothing", func() func() {
 			o.RestartWith("gateway-0", "--cheat=other-model")
 			return func() {}
 		}, []firing{{"TapsealOwnChallengeFailed", ""}}, "status", "Call your own staff about verdicts."},
-	} {
-		fires := func(want firing) bool {
-			return slices.ContainsFunc(alerts(), func(f firing) bool { return slices.Equal(f, want) })
-		}
-		harness.Eventually(t, "the site to be well before "+fault.name, func() bool {
-			return strings.Contains(o.run("status"), "are well") && !fires(fault.alerts[0])
-		})
-		began := time.Now()
-		end := fault.begin()
-		for _, want := range fault.alerts {
-			for !fires(want) && time.Since(began) < within {
-				time.Sleep(time.Second)
-			}
-			if !fires(want) {
-				t.Errorf("%s: %v does not fire within %v", fault.name, want, within)
-			}
-		}
-		out := o.run(fault.command)
-		t.Logf("%s: after %.0f s, %v fire, and %s prints:\n%s", fault.name, time.Since(began).Seconds(), alerts(), fault.command, out)
-		if !strings.Contains(out, fault.prints) {
-			t.Errorf("%s: that lacks %q", fault.name, fault.prints)
-		}
-		end()
-	}
+	})
 	out := o.run("standing") + o.run("findings")
 	t.Log(out)
 	if !regexp.MustCompile(`(?s)^VIOLATION.*mismatch +operator.*mismatch +operator`).MatchString(out) {

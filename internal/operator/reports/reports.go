@@ -118,5 +118,10 @@ func (r *Reports) write(w io.Writer) {
 	told("failed_challenges", "Mismatches and missed reveals", b.Mismatch+b.Missed)
 	told("findings", "Other findings", findings)
 	told("unjudged_epoch", "The first epoch with a revealed sample that has no verdict, or 0", b.Unjudged)
+	var lacking uint64
+	if b.LackEngines {
+		lacking = 1
+	}
+	told("checkers_lack_engines", "1 if two checkers say that they cannot replay some model", lacking)
 	family("gauge", "bulletin_timestamp_seconds", "When the office made that bulletin, or 0 if there is none.")(b.Time, "")
 }
