@@ -6,8 +6,6 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
-- [Each amendment cost in proportion to all before it](amendments-got-ever-dearer.md)
-- [The office's archive repeated every amendment in every bundle](archive-repeats-every-amendment.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 
 ## Not bugs, but limits
@@ -20,6 +18,8 @@ These are among [the known issues](../../docs/known-issues.md).
 
 ## Fixed, or not reproduced
 
+- [Each amendment cost in proportion to all before it](amendments-got-ever-dearer.md)
+- [The office's archive repeated every amendment in every bundle](archive-repeats-every-amendment.md)
 Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Amendments, keys, moves and retirements
