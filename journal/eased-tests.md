@@ -70,6 +70,7 @@ It also found that [pinned certificates](bugs/false-certificate-frames-the-opera
 | Test | Change |
 |---|---|
 | The third planted fault of shared text | It went uncaught at bab205ae too, in ten runs of ten, because a wiped vault also rebuilds what its recipes name. Without only that defence, five runs of five passed too. Without both, five of five missed reveals, so the test takes both away. The vault's simulation still catches the first fault alone. A wrong guess was that the vault repaired before it had a floor: holding repair back for a second changed nothing |
+| The same fault, in the explorer | It went uncaught for the same reason: the scenario wiped every vault, and a vault that starts reads all its recipes. The rule matters only to a vault that keeps running, misses a recipe and prunes its source. `missRecipe` now brings that about, and then wipes three others. With the one fault alone, six runs of six missed reveals. The old scenario still runs, on the sound code |
 
 **A real pause of one replica of five** failed in one run of 19, on a shared machine. Taps refused for 40 s, beginning 3 s after two replicas were killed. The vaults, which had no fault, stopped confirming writes too, while the gateways' ticks stayed within 10 ms. An unrelated cluster on the same disk lost both its vaults and its replicas in the same second, though only for 2 s. So the disk stalled then, but nothing measured it for the rest of the 40 s. In twelve later runs, which all passed, a separate process timed its own syncs, and the slowest took 0.72 s.
 That run then waited two minutes for a replica's roots, while epochs were being sealed. The likely cause is that a killed replica's pid had been reused, as pids wrapped every 70 to 200 s. The test now asks whether the process is the cluster's own.

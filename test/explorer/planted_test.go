@@ -67,7 +67,7 @@ func TestTheAgentExposesAVaultThatIgnoresRecipes(t *testing.T) {
 	for _, p := range []struct{ rule, file, right, wrong, run string }{
 		{"1", "local.go", "!l.store.Holds(segments)", "len(segments) < 0", "-run=NoLossOf/lost0"},
 		{"2", "store/floor.go", "if len(span.needs) == 0", "if true", "-run=NoMixOf"},
-		{"3", "repair/planner.go", " && c.Falls == other.Falls", "", "-run=NoLossOf/old0"},
+		{"3", "repair/planner.go", " && c.Falls == other.Falls", "", "-run=NoLossOf/missed1"},
 	} {
 		t.Run(p.rule, func(t *testing.T) {
 			path, err := filepath.Abs("../../internal/operator/vault/" + p.file)
@@ -80,7 +80,9 @@ func TestTheAgentExposesAVaultThatIgnoresRecipes(t *testing.T) {
 			for _, seeds := range []string{"1-4", "5-12", "13-60"} {
 				args := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=1h", ".", p.run, "-seeds=" + seeds}
 				out, _ := exec.Command("go", args...).CombinedOutput()
-				if caught := regexp.MustCompile("VIOLATION P7.* [1-9][0-9]* missed").Find(out); caught != nil {
+				// The epoch's counts or the standing may be first to show the missed reveal.
+				missed := regexp.MustCompile("VIOLATION P7.* [1-9][0-9]* (missed|random samples? went unanswered)")
+				if caught := missed.Find(out); caught != nil {
 					t.Logf("seeds %s: %s", seeds, caught)
 					return
 				}

@@ -4,7 +4,9 @@ package explorer
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,7 +23,7 @@ func TestNoLossOfSourcesBreaksAPromise(t *testing.T) {
 	longtest.Only(t)
 	for seed := range uint64(2) {
 		for name, trouble := range map[string]func(*run, *rand.Rand, uint64){
-			"lost": (*run).loseSources, "old": (*run).wipeOldSources,
+			"lost": (*run).loseSources, "old": (*run).wipeOldSources, "missed": (*run).missRecipe,
 		} {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 				bubble.Test(t, func(t *testing.T) { exploreSources(t, seed, trouble) })
@@ -97,4 +99,36 @@ func (r *run) wipeOldSources(rng *rand.Rand, born uint64) {
 		r.Restart(name)
 		r.WaitReady("vault")
 	}
+}
+
+// missRecipe has one vault miss a recipe, and so prune its source. It never restarts, so only the fall of its floor, when
+// repair brings the recipe, can send it back for that source. Once it is ready, a third of the vaults lose their disks.
+func (r *run) missRecipe(rng *rand.Rand, born uint64) {
+	vaults := someOf(rng, r.Names("vault"), len(r.Names("vault")))
+	missing, others := vaults[0], vaults[1:]
+	reached := func(node, metric string, epoch uint64) {
+		bubble.Eventually(r.t, node+"'s "+metric, func() bool { return uint64(r.Metric(node, metric)) >= epoch || r.healthy.Err() != nil })
+	}
+	r.awaitPruned(born + 1)
+	settled := born + shard.MaxLife + 1
+	r.Pause("office") // While the draws lag, the gateways go on using the old text.
+	reached("replica-0", "replica_published_epoch", settled)
+	heal := r.Partition(append(r.Names("gateway"), others...), []string{missing})
+	r.repeatCall(rng, 10)
+	r.Resume("office")
+	reached("replica-0", "replica_drawn_epoch", settled)
+	r.Kill("office") // The call's own epoch is drawn only after the loss.
+	defer r.Restart("office")
+	reached(missing, "vault_pruned_epoch", settled)
+	bubble.Eventually(r.t, "the source to be pruned", func() bool {
+		isLarge := func(file string) bool {
+			return strings.HasPrefix(file, "shards/5") && strings.HasSuffix(file, ".shards")
+		}
+		return r.Ready(missing) != nil && !slices.ContainsFunc(slices.Collect(maps.Keys(r.Files(missing))), isLarge)
+	})
+	heal()
+	r.WaitReady("vault")
+	wiped := others[:len(vaults)/3]
+	r.Wipe(wiped...)
+	r.Restart(wiped...)
 }
