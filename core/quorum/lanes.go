@@ -92,9 +92,9 @@ func (c *Client) nextClaim(ctx context.Context) (*wire.LaneClaim, error) {
 	// So if any clock is right, the number is above all that were claimed before, and below all that will be.
 	own, dates := wire.DatedLane(c.Self.Machine.Now()), links[i].Dates
 	dated, due := min(own, dates[0]), min(max(own, dates[1]), cmp.Or(c.due.Swap(0), math.MaxUint64))
-	if dated > 0 && dated < due {
+	if dated > 0 && dated < max(due, links[i].Lane+1) {
 		c.due.Store(due)
-		return nil, errors.New("a replica is awaited, and this tap's and the other replicas' clocks differ: set them, or start it")
+		return nil, errors.New("a replica is awaited, and this tap's and the replicas' clocks differ, or are behind its last lane: start that replica")
 	}
 	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: max(links[i].Lane+1, dated)}}
 	rand.Read(claim.Nonce[:])

@@ -1,7 +1,9 @@
 package replicas
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -213,6 +215,25 @@ func TestALinkServesWithoutTheFourthReplicaOnceEveryClockHasPassedTheLatest(t *t
 			})
 		}
 	}
+}
+
+// Every clock was ahead in an earlier wait. The next number above that lane's might have been used in a lost time.
+func TestATapWhoseLastLaneIsDatedAheadSaysWhyItWaitsAndLeavesNoEmptyLane(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h", "--policy=gap_budget=1h")
+		ahead := wire.DatedLane(time.Now().Add(time.Hour))
+		c.Kill("tap-0")
+		c.must(c.claimLane(ahead))
+		c.WaitSealed(1)
+		c.Crash(c.Names()...)
+		c.Restart(c.allButTheFourth()...)
+		bubble.Eventually(t, "the tap to name the clocks", func() bool { return strings.Contains(fmt.Sprint(c.Ready("tap-0")), "clocks") })
+		c.Restart("replica-3")
+		if got := c.receipt(0).Release.Lane.Number; got != ahead+1 {
+			t.Errorf("the tap has skipped %d lanes", got-ahead-1)
+		}
+	})
 }
 
 // The lost time has sealed a later date than the clocks now show.
