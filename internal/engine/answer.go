@@ -19,43 +19,53 @@ import (
 
 // A chunk is one event of an engine's stream. It has only the members that a replay gives again. Whatever the
 // engine is free to choose, such as ids and times, is not even decoded.
+// A new member must be added to event.go too.
 type chunk struct {
-	Choices []struct {
-		Delta struct {
-			Content          string     `json:"content"`
-			ReasoningContent string     `json:"reasoning_content"`
-			Reasoning        string     `json:"reasoning"` // vLLM's newer name for the same
-			ToolCalls        []toolCall `json:"tool_calls"`
-		} `json:"delta"`
-		Text         string   `json:"text"` // of a completion, in place of Delta
-		Logprobs     logprobs `json:"logprobs"`
-		FinishReason string   `json:"finish_reason"`
-
-		StopReason  jsontext.Value `json:"stop_reason"`  // vLLM's: a stop string, a token's id, or null
-		MatchedStop jsontext.Value `json:"matched_stop"` // SGLang's name for the same
-	} `json:"choices"`
-	Usage *struct {
-		Prompt     uint32 `json:"prompt_tokens"`
-		Completion uint32 `json:"completion_tokens"`
-		Details    struct {
-			Reasoning uint32 `json:"reasoning_tokens"`
-		} `json:"completion_tokens_details"`
-		OfPrompt struct {
-			Cached uint32 `json:"cached_tokens"` // differs in a replay
-		} `json:"prompt_tokens_details"`
-	} `json:"usage"`
-	Timings *struct { // llama.cpp's. Only the sum of the first two is the same in a replay.
-		Cached     uint32 `json:"cache_n"`
-		Computed   uint32 `json:"prompt_n"`
-		Completion uint32 `json:"predicted_n"`
-		Drafted    uint32 `json:"draft_n"`
-	} `json:"timings"`
+	Choices []choice  `json:"choices"`
+	Usage   *usage    `json:"usage"`
+	Timings *timings  `json:"timings"`
 	Verbose *struct { // llama.cpp's reply to askForDrafts
 		Speculation string `json:"generation_settings/speculative.types"`
 	} `json:"__verbose"`
 	Error *apiError `json:"error"`
 
 	Fingerprint jsontext.Value `json:"system_fingerprint"` // describes the server, and is no part of the answer; see vllm.go
+}
+
+type choice struct {
+	Delta        delta    `json:"delta"`
+	Text         string   `json:"text"` // of a completion, in place of Delta
+	Logprobs     logprobs `json:"logprobs"`
+	FinishReason string   `json:"finish_reason"`
+
+	StopReason  jsontext.Value `json:"stop_reason"`  // vLLM's: a stop string, a token's id, or null
+	MatchedStop jsontext.Value `json:"matched_stop"` // SGLang's name for the same
+}
+
+type delta struct {
+	Content          string     `json:"content"`
+	ReasoningContent string     `json:"reasoning_content"`
+	Reasoning        string     `json:"reasoning"` // vLLM's newer name for the same
+	ToolCalls        []toolCall `json:"tool_calls"`
+}
+
+type usage struct {
+	Prompt     uint32 `json:"prompt_tokens"`
+	Completion uint32 `json:"completion_tokens"`
+	Details    struct {
+		Reasoning uint32 `json:"reasoning_tokens"`
+	} `json:"completion_tokens_details"`
+	OfPrompt struct {
+		Cached uint32 `json:"cached_tokens"` // differs in a replay
+	} `json:"prompt_tokens_details"`
+}
+
+// timings are llama.cpp's. Only the sum of the first two is the same in a replay.
+type timings struct {
+	Cached     uint32 `json:"cache_n"`
+	Computed   uint32 `json:"prompt_n"`
+	Completion uint32 `json:"predicted_n"`
+	Drafted    uint32 `json:"draft_n"`
 }
 
 type toolCall struct {
@@ -141,7 +151,8 @@ var errUnfit = &refusal{
 
 var errMayNotBegin = errors.New("the answer may be from another engine than the declared one")
 
-// add takes in a chunk, and emits a piece if the answer is streamed and has new text.
+// add takes in a chunk, and emits a piece if the answer is streamed and has new text. It keeps only the strings of a chunk
+// that has no finish reason: see [eventDecoder.decode].
 func (a *answer) add(c *chunk) error {
 	if a.mayBegin != nil && !a.mayBegin() {
 		return errMayNotBegin
@@ -157,7 +168,7 @@ func (a *answer) add(c *chunk) error {
 		return a.endFull()
 	}
 	if u := c.Usage; u != nil {
-		a.completionTokens, a.fingerprint = u.Completion, c.Fingerprint
+		a.completionTokens, a.fingerprint = u.Completion, append(a.fingerprint[:0], c.Fingerprint...)
 		a.usage = &wire.Usage{Prompt: u.Prompt, Completion: u.Completion, Reasoning: u.Details.Reasoning}
 		a.promptTokens, a.cachedTokens = u.Prompt, max(a.cachedTokens, u.OfPrompt.Cached)
 	} else if t := c.Timings; t != nil {

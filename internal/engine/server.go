@@ -428,23 +428,7 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 			}
 			return a.complete()
 		}
-		var c chunk
-		if json.Unmarshal(data, &c, lenient) != nil {
-			return errors.New("the engine's stream is cut off or malformed") // the decoder's error could quote the text
-		}
-		if c.Error != nil {
-			return d.classify(c.Error.status(), "", data)
-		}
-		progress()
-		for i := range c.Choices {
-			c.Choices[i].Logprobs.unify()
-		}
-		if d.mustNotJoin && !a.inEcho && len(c.Choices) > 0 && len(c.Choices[0].Logprobs.Content) > 1 {
-			return errJoins
-		} else if c.showsDrafts() {
-			return errDrafts
-		}
-		if err := a.add(&c); err != nil {
+		if err := readEvent(data, d, a, progress); err != nil {
 			return err
 		}
 	}
@@ -454,6 +438,28 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 		return withoutResponse(lines.Err())
 	}
 	return errors.New("the engine's stream ended before its answer did")
+}
+
+// readEvent is the part of readStream for one event's data.
+func readEvent(data []byte, d *dialect, a *answer, progress func()) error {
+	decoder := eventDecoders.Get().(*eventDecoder)
+	defer eventDecoders.Put(decoder)
+	c := decoder.decode(data)
+	if c == nil {
+		return errors.New("the engine's stream is cut off or malformed") // the decoder's error could quote the text
+	} else if c.Error != nil {
+		return d.classify(c.Error.status(), "", data)
+	}
+	progress()
+	for i := range c.Choices {
+		c.Choices[i].Logprobs.unify()
+	}
+	if d.mustNotJoin && !a.inEcho && len(c.Choices) > 0 && len(c.Choices[0].Logprobs.Content) > 1 {
+		return errJoins
+	} else if c.showsDrafts() {
+		return errDrafts
+	}
+	return a.add(c)
 }
 
 // Replayer returns the replayer of a declared model on this server. The caller must check the known answers.
