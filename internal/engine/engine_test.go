@@ -130,6 +130,7 @@ var responses = []struct {
 	finish       wire.FinishReason // if the server then fails its own check too
 }{
 	{"content", VLLM, 200, ": ping\n\n" + hello + event(`"content":" 世界"`, 2) + ending("stop", 3), "Hello 世界", wire.Stop},
+	{"a byte order mark", VLLM, 200, "\ufeff" + hello + event(`"content":"!"`, 2) + ending("stop", 2), "Hello!", wire.Stop},
 	{"no text", LlamaCpp, 200, event(`"role":"assistant","content":null`, 1) + ending("stop", 1), "", wire.Stop},
 	{"reasoning", VLLM, 200, event(`"reasoning":"a","reasoning_content":"a"`, 1) + event(`"reasoning":"b","content":"c"`, 2) + ending("length", 16), "\xf9ab\xf8c", wire.Length},
 	{"two calls", SGLang, 200, call(0, "f", "") + call(0, "", "{}") + call(1, "g", "{") + ending("tool_calls", 3), "\xfaf\xfb{}\xfag\xfb{", wire.Stop},

@@ -418,7 +418,8 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 		return advance, line, err
 	})
 	for !a.stopped && lines.Scan() {
-		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
+		line := bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff")) // A stream may begin with a byte order mark.
+		data, ok := bytes.CutPrefix(line, []byte("data:"))
 		if !ok {
 			continue
 		}

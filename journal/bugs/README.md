@@ -610,6 +610,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Engines, seen from outside
 
+- [A stream that began with a byte order mark lost its first event](stream-with-byte-order-mark.md)
 - [While a name's gateway was away, another name's servers answered for it](alias-falls-back-while-its-gateway-is-away.md)
 - [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
 - [A checker's own lack of memory was voted as a mismatch](checkers-trouble-voted-as-mismatch.md)
