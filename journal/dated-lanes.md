@@ -43,6 +43,8 @@ A number is safe if it is above that of every wait in the lost time. At first it
 | **Note the latest clock, the tap's included, and wait until the earliest has reached that second** | Chosen. If any one is right, the number lies between the true times of asking and of claiming. Clocks that differ cost as much time as they differ by, and only while a replica is awaited |
 | Lanes with random names and no order | Needs no clock. But seals, pruning and proofs of a missing record all take a lower number to mean a closed lane, and released clients check receipts by it. Not built |
 
+At first a replica whose clock was behind the last seal was left out of that comparison, as one that had been reset. An independent test showed that it can be the one right clock, if the others dated the seal. It now holds the tap up like any other.
+
 A tap whose last lane is dated ahead waits too, since the next number above it may be a forgotten one. An independent test showed it giving a wrong reason, and leaving about eight empty lanes when the fourth returned. It now makes no claim meanwhile. `TestATapWhoseLastLaneIsDatedAheadSaysWhyItWaitsAndLeavesNoEmptyLane` failed without that.
 
 A replica also refuses a new number from before its own start. A tap that was cut off in the middle of a claim could otherwise repeat it after the restore.

@@ -136,11 +136,13 @@ func TestWrongClocksLoseNoAnswerWhileOneIsRight(t *testing.T) {
 	for name, skews := range map[string]struct {
 		who         []string
 		lost, later time.Duration
+		sealedAhead bool // so that the right clock looks like one that was reset
 	}{
-		"the replicas' were ahead":           {[]string{"replica"}, time.Hour, 0},
-		"the replicas' are behind":           {[]string{"replica"}, 0, -50 * time.Second},
-		"all but one replica's were ahead":   {[]string{"tap", "replica-0", "replica-1"}, time.Hour, 0},
-		"all but one replica's are set back": {[]string{"tap", "replica-0", "replica-1"}, 0, -50 * time.Second},
+		"the replicas' were ahead":           {[]string{"replica"}, time.Hour, 0, false},
+		"the replicas' are behind":           {[]string{"replica"}, 0, -50 * time.Second, false},
+		"all but one replica's were ahead":   {[]string{"tap", "replica-0", "replica-1"}, time.Hour, 0, false},
+		"so was the last seal":               {[]string{"tap", "replica-0", "replica-1"}, time.Hour, 0, true},
+		"all but one replica's are set back": {[]string{"tap", "replica-0", "replica-1"}, 0, -50 * time.Second, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -152,7 +154,12 @@ func TestWrongClocksLoseNoAnswerWhileOneIsRight(t *testing.T) {
 				}
 				time.Sleep(2 * time.Second)
 				restore := c.backUpAll(c.allButTheFourth()...)
+				if skews.sealedAhead {
+					c.Skew("replica", skews.lost)
+					c.WaitSealed(2)
+				}
 				c.Crash(c.Names()...)
+				c.Skew("replica", 0)
 				skew(skews.lost)
 				c.Restart(c.allButTheFourth()...)
 				time.Sleep(15 * time.Second)

@@ -23,11 +23,14 @@ import (
 //   - A number is safe if the tap's clock or any of theirs is right. If all are wrong alike, it can be taken, or have been
 //     skipped. That lane's records are lost, and it is no fork.
 
-// SkipTo returns this replica's date for a tap's next lane while a replica is awaited, and otherwise 0. It is 0 too if
-// the clock is behind the last seal, as it may be after a power cut.
+// SkipTo returns this replica's date for a tap's next lane while a replica is awaited, and otherwise 0. If the clock is
+// behind the last seal, it or the others' are wrong. The date is then 1, which is too early for any lane.
 func (s State) SkipTo() uint64 {
-	if !s.LacksAReplica() || uint64(s.Wall.UnixMilli())+uint64(time.Minute.Milliseconds()) < s.lastSeal().UnixMilli {
+	switch {
+	case !s.LacksAReplica():
 		return 0
+	case uint64(s.Wall.UnixMilli())+uint64(time.Minute.Milliseconds()) < s.lastSeal().UnixMilli:
+		return 1
 	}
 	return wire.DatedLane(s.Wall)
 }
