@@ -5,9 +5,11 @@ package promises
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,19 +29,34 @@ func (f *fault) drains() {
 			return
 		}
 		var open sync.WaitGroup
+		var lastSent latest
+		var draining atomic.Bool
+		lastSent.set(time.Now())
 		for i := range 12 {
-			x := &exchange{path: verify.ChatPath, stream: true, timeout: 40 * time.Second, maxTokens: 950}
-			x.body, _ = json.Marshal(object{
-				"model": "nano", "stream": true, "max_tokens": x.maxTokens, "ignore_eos": true,
+			const tokens = 950
+			body, _ := json.Marshal(object{
+				"model": "nano", "stream": true, "max_tokens": tokens, "ignore_eos": true,
 				"messages": []object{randomMessage(f.rng, 100)},
 			})
 			open.Go(func() {
-				if !f.sendTo(f.ctx, f.clients[i%len(f.clients)], f.rig.Links[0], x) && f.ctx.Err() == nil {
-					f.violate("availability", "%v failed while %v drained", x, n)
+				for tries := 1; ; tries++ {
+					x := &exchange{path: verify.ChatPath, stream: true, timeout: 40 * time.Second, maxTokens: tokens, body: body}
+					if f.sendTo(f.ctx, f.clients[i%len(f.clients)], f.rig.Links[0], x) || f.ctx.Err() != nil {
+						return
+					}
+					// A tap that is short of processors may shed a request before the drain. The drain then waits for the next try.
+					if x.status != http.StatusTooManyRequests || draining.Load() || tries == 5 {
+						f.violate("availability", "%v failed while %v drained, with status %d", x, n, x.status)
+						return
+					}
+					f.count("streams that were shed before a drain", 1)
+					lastSent.set(time.Now().Add(time.Second))
+					sleep(f.ctx, time.Second)
 				}
 			})
 		}
-		sleep(f.ctx, 2*time.Second)
+		f.until(func() bool { return time.Since(lastSent.get()) >= 2*time.Second })
+		draining.Store(true)
 		over := f.strike(n, n)
 		n.Signal(syscall.SIGTERM) // f.kill would not wait for so long
 		open.Wait()

@@ -57,10 +57,7 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 	if r.Liar != "" {
 		every(2*time.Second, r.watchAsNewReader)
 	}
-	every(100*time.Millisecond, func(ctx context.Context) {
-		for next := r.history.audited() + 1; r.history.isClosed(next) && r.audit(ctx, next); next++ {
-		}
-	})
+	every(100*time.Millisecond, r.auditNext)
 }
 
 // unheard returns an error while some watcher has not yet had anything to check.
@@ -293,27 +290,49 @@ func (r *run) checkFindings(ctx context.Context) {
 // A calm waits for the soak's own audit. So the timeline shows each step of that which takes longer than noteworthy.
 const noteworthy = 5 * time.Second
 
+// With one export at a time, a busy machine's audit never catches up with epochs of two seconds.
+const exportsAtOnce = 6
+
+// auditNext audits the next few epochs that are closed.
+func (r *run) auditNext(ctx context.Context) {
+	var exporting sync.WaitGroup
+	var checks [exportsAtOnce]func() bool
+	first := r.history.audited() + 1
+	for i := uint64(0); i < exportsAtOnce && r.history.isClosed(first+i); i++ {
+		exporting.Go(func() { checks[i] = r.export(ctx, first+i) })
+	}
+	exporting.Wait()
+	for _, check := range checks {
+		if check == nil || !check() {
+			return
+		}
+	}
+}
+
 // audit exports and checks the bundle of a closed epoch, and reports whether it could be had.
-func (r *run) audit(ctx context.Context, n uint64) bool {
+func (r *run) audit(ctx context.Context, n uint64) bool { return r.export(ctx, n)() }
+
+// export is the first half of audit, and returns the second.
+func (r *run) export(ctx context.Context, n uint64) (check func() bool) {
 	asked, file := time.Now(), filepath.Join(r.Dir, fmt.Sprintf("epoch-%d-%d.bundle", n, rand.Uint32()))
 	ctx, cancel := context.WithTimeout(ctx, commandLimit)
 	defer cancel()
 	_, stderr, exit := r.rig.Ask(ctx, nil, "export", "--dir", r.Dir, "--epoch", fmt.Sprint(n), "--out", file)
-	exported := time.Now()
-	if exported.Sub(asked) > noteworthy {
-		r.note("exporting epoch %d took %v, and ended with status %d: %.200s", n, exported.Sub(asked), exit, bytes.TrimSpace(stderr))
-	}
-	if exit != 0 {
-		return false
+	if took := time.Since(asked); took > noteworthy {
+		r.note("exporting epoch %d took %v, and ended with status %d: %.200s", n, took, exit, bytes.TrimSpace(stderr))
 	}
 	data, _ := os.ReadFile(file)
-	if r.checkBundle(asked, n, file, data) {
-		os.Remove(file)
+	os.Remove(file)
+	return func() bool {
+		began := time.Now()
+		if exit == 0 && !r.checkBundle(asked, n, file, data) {
+			os.WriteFile(file, data, 0o644) // for whoever traces the violation
+		}
+		if took := time.Since(began); took > noteworthy {
+			r.note("the soak itself took %v to check epoch %d", took, n)
+		}
+		return exit == 0
 	}
-	if took := time.Since(exported); took > noteworthy {
-		r.note("the soak itself took %v to check epoch %d", took, n)
-	}
-	return true
 }
 
 // checkBundle takes the bundle of a closed epoch, and reports whether it is sound.
@@ -344,10 +363,6 @@ func (r *run) checkOldEvidence(ctx context.Context) {
 	}
 	r.checkLateVotes(ctx)
 	kept, epochs := r.history.takeKept()
-	var lines bytes.Buffer
-	for _, x := range kept {
-		json.NewEncoder(&lines).Encode(map[string]any{"request": x.body, "response": x.response, "receipt": x.receipt})
-	}
 	type receiptRow struct {
 		Status string
 		Epoch  uint64
@@ -358,10 +373,20 @@ func (r *run) checkOldEvidence(ctx context.Context) {
 		if r.roster != nil && rand.N(2) == 0 { // which must find each receipt's site
 			dir = r.roster.dir
 		}
-		rows, _ = askFrom[receiptRow](ctx, r, dir, lines.Bytes(), "receipt", "verify", "-")
-		return unless(len(rows) == len(kept), "tapseal receipt verify gives %d lines for %d", len(rows), len(kept))
+		for batch := range slices.Chunk(kept[len(rows):], 1000) { // A long round has too many for one commandLimit.
+			var lines bytes.Buffer
+			for _, x := range batch {
+				json.NewEncoder(&lines).Encode(map[string]any{"request": x.body, "response": x.response, "receipt": x.receipt})
+			}
+			got, _ := askFrom[receiptRow](ctx, r, dir, lines.Bytes(), "receipt", "verify", "-")
+			if len(got) != len(batch) {
+				return fmt.Errorf("tapseal receipt verify gives %d lines for %d", len(got), len(batch))
+			}
+			rows = append(rows, got...)
+		}
+		return nil
 	})
-	for i, row := range rows[:min(len(rows), len(kept))] {
+	for i, row := range rows {
 		r.count("receipts that the replicas call "+row.Status, 1)
 		switch age := time.Since(kept[i].sent); {
 		case row.Status == "sealed" && (epochs[i] == 0 || row.Epoch == epochs[i]):
@@ -403,8 +428,14 @@ func (r *run) checkEnding(ctx context.Context) {
 		r.count("chapters on the replicas' disks", len(chapters))
 		r.await(ctx, "every replica answers", func() error { return unless(r.askEpochs(ctx, n.Name, 1), "%s does not", n) })
 	}
-	for n, last := uint64(1), r.history.audited(); n <= last && r.auditAgain(ctx, n); n++ {
+	var auditing sync.WaitGroup
+	for i, last := uint64(1), r.history.audited(); i <= exportsAtOnce; i++ {
+		auditing.Go(func() {
+			for n := i; n <= last && r.auditAgain(ctx, n); n += exportsAtOnce {
+			}
+		})
 	}
+	auditing.Wait()
 	r.checkLateVotes(ctx)
 	if r.Liar != "" {
 		r.checkAllIsKept(ctx)
