@@ -11,12 +11,13 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/nettest"
 )
 
 // Each goroutine that has work delays a gateway's heartbeats and its writes to the vaults. With hundreds, the tap takes the
 // gateway for dead, and that counts against the operator (P7).
 func TestAFloodOfLongRequestsIsGuardedOneAtATime(t *testing.T) {
-	s, err := NewServer("http://127.0.0.1:1", Options{})
+	s, err := NewServer("http://"+nettest.RefusingAddress(t), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

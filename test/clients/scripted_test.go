@@ -22,6 +22,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nettest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
@@ -361,7 +362,7 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 		n := &terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == node })]
 		n.Name, n.Key = name, secrets.Public()
 		if name != node {
-			n.Addr, n.Public = "127.0.0.1:1", "http://127.0.0.1:2"
+			n.Addr, n.Public = nettest.RefusingAddress(t), "http://"+nettest.RefusingAddress(t)
 		}
 		m := &wire.Amendment{Number: a.AmendmentCount() + 1, From: 5 * (a.AmendmentCount() + 1), Terms: terms}
 		m.Agree(a, s.Secrets[accord.OperatorName].SigningKey())

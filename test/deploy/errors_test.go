@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nettest"
 )
 
 // followCeremony runs the shell blocks of the first three steps of docs/operate/deploy.md, as one person who plays every party.
@@ -62,9 +63,9 @@ func TestMistakesOnTheCommandLineSayWhatToDo(t *testing.T) {
 	wantFailure(t, 2, "see tapseal --help", "exprot")
 	wantFailure(t, 2, "epochs count from 1", "export", "--dir", dir, "--epoch=0", "--out", filepath.Join(dir, "bundle"))
 	wantFailure(t, 2, "epochs count from 1", "challenges", "--dir", dir, "--epoch=0")
-	wantFailure(t, 2, "nothing was answered", "load", "--links=http://127.0.0.1:1", "--rate=1000", "--duration=100ms", "--seed=1", "--quiet")
+	wantFailure(t, 2, "nothing was answered", "load", "--links=http://"+nettest.RefusingAddress(t), "--rate=1000", "--duration=100ms", "--seed=1", "--quiet")
 	wantFailure(t, 2, "must start with https://", "receipt", "verify", "--console=office.example:443", write(filepath.Join(dir, "history"), ""))
-	wantFailure(t, 2, "that is a receipt", "receipt", "verify", "--console=http://127.0.0.1:1", "ts2."+strings.Repeat("A", 400))
+	wantFailure(t, 2, "that is a receipt", "receipt", "verify", "--console=http://"+nettest.RefusingAddress(t), "ts2."+strings.Repeat("A", 400))
 	wantFailure(t, 2, "unpack it", "verify", "--accord", followCeremony(t), write(filepath.Join(dir, "epoch-2.zip"), "PK\x03\x04"))
 
 	const keys = "there is no such key; the keys here are epoch, samples, "
@@ -88,7 +89,7 @@ func TestWrongFilesFlagsAndFoldersAreNamedAsSuch(t *testing.T) {
 	wantFailure(t, 2, "has no accord.toml", "epochs", "--dir", scratch)
 	wantFailure(t, 2, "print that to PDF", "report", "--dir", c.Dir, "--out=r.pdf")
 	wantFailure(t, 2, "has no receipts", "receipt", "verify", "--accord", dir.Accord(), empty)
-	wantFailure(t, 2, "give the whole receipt", "receipt", "complain", "--console=http://127.0.0.1:1", "ts2.AAAA")
+	wantFailure(t, 2, "give the whole receipt", "receipt", "complain", "--console=http://"+nettest.RefusingAddress(t), "ts2.AAAA")
 	wantFailure(t, 2, "is this the right file?", "verify", "--accord", write(filepath.Join(scratch, "notes"), "Dear all"), empty)
 	for _, program := range []string{"tapseald", "tapseal-tap"} {
 		wantRefused(t, program, "to the Secret of keys", "--accord", dir.Accord(), "--key", scratch, "--data", t.TempDir())
@@ -102,7 +103,7 @@ func TestWrongFilesFlagsAndFoldersAreNamedAsSuch(t *testing.T) {
 	}
 
 	vault := []string{"node", "--accord", dir.Accord(), "--key", dir.Key("vault-0"), "--data"}
-	wantFailure(t, 2, "--webhook is a flag of the office", append(vault, scratch, "--capacity=1", "--webhook=http://127.0.0.1:1")...)
+	wantFailure(t, 2, "--webhook is a flag of the office", append(vault, scratch, "--capacity=1", "--webhook=http://"+nettest.RefusingAddress(t))...)
 	wantFailure(t, 2, "--engine-timeout is a flag of the gateway or replayer", append(vault, scratch, "--engine-timeout=1m")...)
 	wantFailure(t, 2, "is a replica's data folder", append(vault, dir.Data("replica-0"))...)
 	wantFailure(t, 2, "is a vault's data folder", "node", "--accord", dir.Accord(), "--key", dir.Key("replica-0"), "--data", dir.Data("vault-0"))

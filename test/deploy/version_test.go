@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/nettest"
 )
 
 // Whatever a release of format version 1 wrote must be refused as such, and not as damaged or false. That
@@ -21,7 +22,7 @@ func TestFilesOfEarlierVersionsGetAClearError(t *testing.T) {
 	folder := site.Dir(filepath.Join(dir, "h"))
 
 	wantFailure(t, 1, want, "accord", "check", oldAccord)
-	wantFailure(t, 2, want, "receipt", "complain", "--console=http://127.0.0.1:1", "ts1.AAAA")
+	wantFailure(t, 2, want, "receipt", "complain", "--console=http://"+nettest.RefusingAddress(t), "ts1.AAAA")
 	got := harness.Run(t, "verify", oldBundle, "--accord", folder.Accord())
 	if got.Exit != 2 || !strings.Contains(got.Stderr, want) || strings.Contains(got.Stdout, "UNSOUND") {
 		t.Errorf("an old bundle gave %+v", got)

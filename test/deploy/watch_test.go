@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/nettest"
 )
 
 const alertRules = "../../deploy/alerts.yml"
@@ -24,7 +25,7 @@ const alertRules = "../../deploy/alerts.yml"
 func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 	t.Parallel()
 	// A witness that is never reached, so that the office has the witnesses' gauges, and an archive likewise.
-	c := harness.Start(t, "--node-flag=office=--witness=witness.example+154f60e1+BONqJVDa09unQtAGPZ7sYwvS6CIAPTCJ7cqlxmTHPBgi@http://127.0.0.1:1",
+	c := harness.Start(t, "--node-flag=office=--witness=witness.example+154f60e1+BONqJVDa09unQtAGPZ7sYwvS6CIAPTCJ7cqlxmTHPBgi@http://"+nettest.RefusingAddress(t),
 		"--node-flag=office=--archive="+t.TempDir())
 	c.Chat(10)
 	harness.Post(c.Links[0], "{") // so that errors have been counted

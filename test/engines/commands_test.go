@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nettest"
 )
 
 func wantResult(t *testing.T, got harness.Result, exit int, texts ...string) {
@@ -96,12 +97,13 @@ func TestAProfileFromOneCommandDeclaresAModel(t *testing.T) {
 }
 
 func TestUpSaysWhatAnEngineLacks(t *testing.T) {
+	address := nettest.RefusingAddress(t)
 	for flags, advice := range map[string]string{
-		"--engine=m=http://127.0.0.1:1":           "needs --replay-engine",
-		"--engine=http://127.0.0.1:1":             "a model's name and its server's URL",
-		"--engine=m=127.0.0.1:1":                  "write it like http://",
-		"--replay-engine=m=http://127.0.0.1:1":    "is an engine running",
-		"--replay-engine=nano=http://127.0.0.1:1": "name of a stand-in",
+		"--engine=m=http://" + address:           "needs --replay-engine",
+		"--engine=http://" + address:             "a model's name and its server's URL",
+		"--engine=m=" + address:                  "write it like http://",
+		"--replay-engine=m=http://" + address:    "is an engine running",
+		"--replay-engine=nano=http://" + address: "name of a stand-in",
 	} {
 		wantResult(t, harness.Run(t, "up", "--dir", t.TempDir(), flags), 2, advice)
 	}
