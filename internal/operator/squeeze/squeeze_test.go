@@ -1,12 +1,13 @@
 package squeeze
 
 import (
+	"archive/zip"
 	"bytes"
 	"compress/flate"
 	"flag"
+	"io/fs"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 )
@@ -177,15 +178,24 @@ func TestAStoredStreamStillOpens(t *testing.T) {
 	}
 }
 
+// The input is a fixed copy of some of our own files, so that editing those cannot fail the test.
 func TestProseAndCodeShrinkAboutAsWithDeflate(t *testing.T) {
-	for pattern, percent := range map[string]int{"../../../docs/*/*.md": 105, "../../../core/wire/*.go": 105} {
+	files, err := zip.OpenReader("testdata/prose-and-code.zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer files.Close()
+	for pattern, percent := range map[string]int{"docs/*/*.md": 105, "core/wire/*.go": 105} {
 		var ours, theirs bytes.Buffer
 		e := new(Encoder)
 		e.Reset(&ours)
 		deflater, _ := flate.NewWriter(&theirs, flate.BestSpeed)
-		paths, _ := filepath.Glob(pattern)
+		paths, _ := fs.Glob(files, pattern)
 		for _, path := range paths {
-			text, _ := os.ReadFile(path)
+			text, err := fs.ReadFile(files, path)
+			if err != nil {
+				t.Fatal(err)
+			}
 			e.Write(text)
 			deflater.Write(text)
 		}
