@@ -172,6 +172,13 @@ func TestPromisesHoldWhileManyVaultsCannotDeliver(t *testing.T) {
 	wantKept(t, "--seed=15", "--duration=4m", "--deadline=5s", "--faults=staggered-vaults,unreadable-vaults,merged-frames")
 }
 
+// The planted bug ack-before-sync meets the same fault, so this shows that the fault alone breaks nothing.
+func TestPromisesHoldThroughBlackoutsThatCostTheTapsTheirRecords(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	wantKept(t, "--seed=1", "--duration=2m", "--replicas=3", "--faults=forgetful-blackout", "--storm=1ms")
+}
+
 // Between them, the tests below play every scenario but new-checker-keys, which is run by hand. Storms are left out, because the soaks above have them.
 const mostScenarios = "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,no-majority,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority"
 

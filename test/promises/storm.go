@@ -6,6 +6,8 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -76,9 +78,23 @@ var needsBuild = []string{
 	"clock", "clock-leap", "io-errors", "slow-disk", "aim", "zombie-tap", "last-word", "rival-seals",
 }
 
+// tapKinds are injected only if they are named, like [vaultKinds].
+var tapKinds = []kind{{"forgetful-blackout", 1, (*fault).forgetfulBlackout}}
+
+// forgetfulBlackout is a blackout in which the taps also lose their records. After any other they send again whatever
+// the replicas lack, which hides whether the replicas had synced what they acknowledged.
+func (f *fault) forgetfulBlackout() {
+	f.kill(f.take(f.rig.Nodes, 99), syscall.SIGKILL, func(n *rig.Node) {
+		n.LosePower()
+		if n.Role == "tap" {
+			must(os.Remove(filepath.Join(n.Data, "unsealed")))
+		}
+	})
+}
+
 // Kinds lists the kinds of fault.
 func Kinds() (names []string) {
-	for _, k := range slices.Concat(kinds, relayKinds, vaultKinds) {
+	for _, k := range slices.Concat(kinds, relayKinds, vaultKinds, tapKinds) {
 		names = append(names, k.name)
 	}
 	return names
@@ -88,7 +104,7 @@ func Kinds() (names []string) {
 func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
 	gap := []time.Duration{1200, 600, 2000, 900, 0}[(round-1)%5] * time.Millisecond
 	var deck []kind
-	for i, k := range slices.Concat(kinds, relayKinds, vaultKinds) {
+	for i, k := range slices.Concat(kinds, relayKinds, vaultKinds, tapKinds) {
 		if r.Faults == nil && (i < len(kinds) || r.Relays && i < len(kinds)+len(relayKinds)) || slices.Contains(r.Faults, k.name) {
 			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
 		}
