@@ -938,6 +938,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Two fuzzers failed on a busy machine, with nothing wrong](fuzzers-failed-on-a-busy-machine.md)
 - [The vaults' simulation failed on seed 1000259, by its own fault](hedged-simulation-seed-1000259.md)
 - [Fixes had outdated three long tests](long-tests-outdated-by-fixes.md)
+- [The vaults' simulation missed a stale cursor](stale-cursor-went-uncaught.md)
 - [The taps' records hid a replica's missing sync from the soak](taps-records-hide-a-missing-sync.md)
 - [`up` gave a checker's second replayer no engine](second-replayer-had-no-engine.md)
 - [The soak did not report lost records as a breach of P1](soak-misses-lost-sealed-records.md)

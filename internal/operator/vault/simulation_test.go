@@ -150,7 +150,28 @@ func simulate(t *testing.T, seed int, logf func(string, ...any)) {
 	if !s.careful && s.loseASource() {
 		s.recover()
 	}
+	if seed < firstHedgedSeed && seed%10 == 0 {
+		s.outliveThePeers()
+	}
 	s.pruneAll()
+}
+
+// outliveThePeers replaces every disk but one vault's, in turn, and then has that vault miss some writes. It learns of
+// those from any one peer, so only this shows whether it notices that its peers' inventories have begun again.
+func (s *schedule) outliveThePeers() {
+	for _, v := range s.vaults[1:] {
+		s.logf("%s gets an empty disk", v.name)
+		s.lastFault = s.now
+		s.stop(v)
+		s.check(os.RemoveAll(v.dir))
+		s.start(v)
+		s.wantAllReady(0)
+	}
+	s.partitioned[[2]string{"gateway", s.vaults[0].name}] = true
+	for range 10 {
+		s.write()
+	}
+	s.recover()
 }
 
 // storm runs random writes and faults for the given simulated time.
