@@ -241,7 +241,7 @@ func (c *conn) endFlush(r round) {
 		f.tapQueue = smoothed(f.tapQueue, c.lag.excess(r.start))
 		own := round{length: shortRound, links: r.links}
 		length := max(r.length, f.length.next(r.start, own.lengthFor(f.tapQueue), r.links))
-		f.notBefore = nextRound(r.start, max(length, r.least))
+		f.notBefore = r.next(r.start, max(length, r.least))
 		if r.links > mostLinks && length > longRound {
 			f.pending[len(f.pending)-1].gather = length / 2
 		}

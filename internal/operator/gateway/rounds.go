@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,8 @@ import (
 // sooner.
 //
 // A short round's flush comes as soon as a frame is due. A long one's waits for the round's start, at which other links
-// and other gateways flush too. See journal/rounds-by-load.md.
+// and other gateways flush too, so that they share syncs. But under the third rule's heavy load, a flush keeps many processors
+// busy at every stage. So every second gateway then flushes midway. See journal/rounds-by-load.md.
 const (
 	shortRound = 4 * time.Millisecond
 	longRound  = 2 * shortRound
@@ -46,6 +48,7 @@ type rounds struct {
 	length    roundLength
 	accord    *wire.Accord // the one whose links were counted
 	links     int
+	odd       bool // the gateway has an odd place in that accord's list
 
 	textRate float64 // bytes a second
 	text     int64   // in all, when they were counted
@@ -58,6 +61,7 @@ type round struct {
 	length  time.Duration // for the whole gateway
 	least   time.Duration // for each link, under a release schedule
 	links   int           // in the accord
+	midway  bool          // it begins half a round after those of other gateways
 	thrifty bool          // it is long only by the third rule
 }
 
@@ -66,6 +70,7 @@ func (g *gateway) awaitRound(atNextStart bool) round {
 	rs, a, now := &g.rounds, g.self.Accord(), time.Now()
 	if a != rs.accord {
 		rs.accord, rs.links = a, len(a.Directory().StayingNames(wire.Tap))
+		rs.odd = slices.Index(a.Directory().StayingNames(wire.Gateway), g.self.Name)%2 == 1
 	}
 	if span, text := now.Sub(rs.counted), g.retention.TextBytes(); span >= sleep.Tick {
 		rs.textRate, rs.text, rs.counted = float64(text-rs.text)/span.Seconds(), text, now
@@ -78,7 +83,7 @@ func (g *gateway) awaitRound(atNextStart bool) round {
 		step = shortRound
 	}
 	if atNextStart || step > shortRound {
-		at := nextRound(now, step)
+		at := r.next(now, step)
 		sleep.Precisely(at.Sub(now))
 		late := max(time.Since(at), 0)
 		r.start = at.Add(late)
@@ -95,9 +100,11 @@ func (rs *rounds) choose(now time.Time) round {
 	}
 	quickest, excess := rs.vaults.read()
 	r.length = rs.length.next(now, r.lengthFor(excess), rs.links)
-	if r.length == shortRound && rs.busyLinks > fewLinks && quickest < shortRound/2 {
+	canSpare, heavy := rs.busyLinks > fewLinks && quickest < shortRound/2, rs.textRate > heavyRate
+	r.midway = canSpare && heavy && rs.odd
+	if r.length == shortRound && canSpare {
 		r.length, r.thrifty = longRound, true
-		if rs.textRate > heavyRate {
+		if heavy {
 			r.length = (shortRound + longRound) / 2
 		}
 	}
@@ -207,6 +214,14 @@ func (l *tapLag) excess(now time.Time) time.Duration {
 	}
 	_, commits := l.commits.read()
 	return max(commits, time.Duration(l.behind.Load()))
+}
+
+// next is nextRound for this gateway.
+func (r round) next(t time.Time, length time.Duration) time.Time {
+	if r.midway {
+		return nextRound(t.Add(length/2), length).Add(-length / 2)
+	}
+	return nextRound(t, length)
 }
 
 // nextRound returns the start of the first round after t. Rounds are aligned to the wall clock, so that the frames of

@@ -75,6 +75,29 @@ func TestAHeavyLoadOnSeveralLinksSparesLessTime(t *testing.T) {
 	}
 }
 
+func TestOnlyUnderAHeavyLoadDoesEverySecondGatewayFlushMidway(t *testing.T) {
+	start := time.Unix(3e9, 0) // of a round of any length
+	for name, c := range map[string]struct {
+		odd        bool
+		textRate   float64
+		wait       time.Duration
+		next, then time.Duration
+	}{
+		"the first gateway": {false, 2 * heavyRate, ms, 6 * ms, 12 * ms},
+		"the second":        {true, 2 * heavyRate, ms, 3 * ms, 9 * ms},
+		"a lighter load":    {true, heavyRate / 2, ms, 8 * ms, 16 * ms},
+		"distant vaults":    {true, 2 * heavyRate, 4 * ms, 4 * ms, 8 * ms},
+	} {
+		rs, now := rounds{links: 8, busyLinks: 4, textRate: c.textRate, odd: c.odd}, start
+		live(&rs, &now, c.wait, time.Second)
+		r := rs.choose(now)
+		next := r.next(start, r.length)
+		if then := r.next(next, r.length); next.Sub(start) != c.next || then.Sub(start) != c.then {
+			t.Errorf("%s: it flushes after %v and %v", name, next.Sub(start), then.Sub(start))
+		}
+	}
+}
+
 func TestRoundsGrowSoonButNotForOneStall(t *testing.T) {
 	rs, now := rounds{links: 1}, time.Unix(1e9, 0)
 	live(&rs, &now, 4*ms, time.Second)

@@ -23,10 +23,13 @@ type flushing struct {
 	largeSent  atomic.Pointer[time.Time] // when flushLarge last sent shards
 }
 
+// gatherTime is about the longest that a busy link's frame takes to encode. If its shards miss the others', they wait for a whole sync.
+const gatherTime = 2 * time.Millisecond
+
 // Gather notes that some frames are about to be encoded, and returns the function to call when their shards are queued.
 //
 // Large frames are encoded on goroutines of their own. The shards are sent when the last of those is ready, so that each
-// vault gets one message and needs one fsync. A frame waits at most a millisecond for a slower one.
+// vault gets one message and needs one fsync. A frame waits at most gatherTime for a slower one.
 func (c *Client) Gather() (end func()) {
 	c.timerMade.Do(func() { c.flushTimer = time.AfterFunc(0, c.flushFrames) })
 	c.encoding.Add(1)
@@ -35,7 +38,7 @@ func (c *Client) Gather() (end func()) {
 			c.flushTimer.Stop()
 			c.flushFrames()
 		} else if !c.frameReady.Swap(true) {
-			c.flushTimer.Reset(time.Millisecond)
+			c.flushTimer.Reset(gatherTime)
 		}
 	}
 }
