@@ -289,7 +289,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [following-the-guides](following-the-guides.md) | Do the guides work as written, and the packages outside the checkout? | Most did. Deploying left out the idle worker, a replaced key led in a circle, and npm could not install from git |
 | [newcomer](newcomer.md) | Do the documents alone suffice to read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
 | [stranger](stranger.md) | What does a first reading get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
-| [ten-questions](ten-questions.md) | Can a stranger learn recovery and compute from the documents? | Ten answers of ten were right, and 20 passages needed a second reading |
+| [ten-questions](ten-questions.md) | Can a stranger learn recovery and compute from the documents? | Twice, ten answers of ten were right, though many passages needed a second reading, and some were wrong |
 | [eased-tests](eased-tests.md) | What became of the tests that had been eased? | Most are strict again, and the rest were checked |
 | [promises-reviewed](promises-reviewed.md) | Which weakened promises are back, and which documents disagreed? | The first five never changed. Each other has an answer |
 | [why-the-limits-stay](why-the-limits-stay.md) | Is each limit one that no design removes? | Six were bugs, and are now known issues |
