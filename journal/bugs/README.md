@@ -7,6 +7,7 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 These are among [the known issues](../../docs/known-issues.md).
 
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
+- [Gateways swing around the ring when two vaults are saturated](gateways-swing-around-the-ring.md)
 
 ## Not bugs, but limits
 
