@@ -14,7 +14,7 @@ func (p *Policy) LongestWait() time.Duration { return cmp.Or(p.Patience.Duration
 // meanwhile. A tap otherwise takes a late seal for one that is being hidden from it.
 type Extension struct {
 	Epoch   uint64
-	Awaited []string
+	Awaited []string // empty once they are back
 	Signed
 }
 
@@ -26,5 +26,4 @@ func (e *Extension) Verify(a *Accord) error { return a.CheckSigned(e) }
 func (e *Extension) Body(c *canon.Coder) {
 	c.U64(&e.Epoch)
 	canon.List(c, &e.Awaited, func(name *string, c *canon.Coder) { c.Name(name) })
-	c.Require(len(e.Awaited) > 0, "an extension names nobody")
 }

@@ -40,6 +40,9 @@ func (e *extender) extend() task {
 		isPresent := func(w recovery.Wait) bool { return !w.Reason.IsAbsence() }
 		if len(waits) == 0 || slices.ContainsFunc(waits, isPresent) {
 			waited = 0
+			if last := e.latest.Load(); last != nil { // The operator must not be told to call a party whose node is back.
+				e.say(last.Epoch, nil, last.seen)
+			}
 			return nil
 		}
 		waited += rules.TickEvery
@@ -70,6 +73,11 @@ func (e *extender) extendFor(state rules.State, waits []recovery.Wait) {
 	if stuck && e.stopwatch.OpeningIsHeld(e.uptime()) { // Rule 6 of rules/deadline.go.
 		e.change(func(state rules.State) kv.Txn { return state.NoteNoRoom(0) })
 	}
+	e.say(epoch, awaited, time.Now())
+}
+
+// say replaces this replica's word, which it signs only if that has changed.
+func (e *extender) say(epoch uint64, awaited []string, seen time.Time) {
 	word := signedExtension{Extension: wire.Extension{Epoch: epoch, Awaited: awaited}}
 	if last := e.latest.Load(); last != nil && last.Epoch == epoch && slices.Equal(last.Awaited, awaited) {
 		word = *last
@@ -77,7 +85,7 @@ func (e *extender) extendFor(state rules.State, waits []recovery.Wait) {
 		e.sign(&word.Extension)
 		word.encoded = wire.Marshal(&word.Extension)
 	}
-	word.seen = time.Now()
+	word.seen = seen
 	e.latest.Store(&word)
 }
 

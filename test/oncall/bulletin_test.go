@@ -153,3 +153,20 @@ func TestCheckersWithoutEnginesShowBeforeAnyDrawButAbsentCheckersDoNot(t *testin
 		want("with two checkers down, whose probes have stopped", 0)
 	})
 }
+
+func TestTheOperatorIsNotToldToCallAboutACheckerThatIsBack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=1h")
+		c.Kill("replica", "office", "checker")
+		c.Restart("replica", "office", "checker-0", "checker-1")
+		time.Sleep(settled)
+		if got := calls(t, c); got["ledger"] != health.WhomToCall(c.Accord(), health.Line{Name: "checker-2", State: health.Down}) {
+			t.Errorf("while checker-2 is absent, the operator is told to call %v", got)
+		}
+		c.Restart("checker-2")
+		time.Sleep(settled)
+		if got, page := calls(t, c), must(c.Monitor("gateway-0", "/metrics")); len(got) > 0 || strings.Contains(page, "tapseal_site_awaited{") {
+			t.Errorf("once it is back, the operator is told to call %v, or its metrics name an awaited node", got)
+		}
+	})
+}
