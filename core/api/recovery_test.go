@@ -51,22 +51,70 @@ func TestOnlyCodexsPicturesAreLeftOutForAModelThatTakesNone(t *testing.T) {
 			`{"type":"input_image","image_url":"` + picture + `"}]}]}`
 	}
 	for model, sees := range map[string]bool{"nano": true, "example/plain-1.5B": false} {
-		prompts := make(chan string, 1)
-		go func() {
-			call := <-s.calls
-			prompts <- string(call.Request.Prompt)
-			openaitest.To(call).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
-		}()
-		if status, text := s.ask(codexAgent, openai.ResponsesPath, body(model)); status != 200 {
-			t.Fatalf("%s: got %d: %s", model, status, text)
-		}
-		prompt := <-prompts
+		prompt := s.promptOf(codexAgent, openai.ResponsesPath, body(model))
 		if strings.Contains(prompt, picture) != sees || strings.Contains(prompt, `Look.\n[A picture was left out`) == sees {
 			t.Errorf("%s got %s", model, prompt)
 		}
 	}
 	if status, text := s.ask("other", openai.ResponsesPath, body("example/plain-1.5B")); status != 400 || !strings.Contains(text, "unsupported_by_model") {
 		t.Errorf("another client got %d: %s", status, text)
+	}
+}
+
+// promptOf returns the prompt that a request gives.
+func (s *stage) promptOf(agent, path, body string) string {
+	prompts := make(chan string, 1)
+	go func() {
+		call := <-s.calls
+		prompts <- string(call.Request.Prompt)
+		openaitest.To(call).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+	}()
+	if status, text := s.ask(agent, path, body); status != 200 {
+		s.Fatalf("%s got %d: %s", body, status, text)
+	}
+	return <-prompts
+}
+
+func TestACompactionRidsCodexsThreadOfItsPictures(t *testing.T) {
+	s := newStage(t, api.Options{})
+	picture := func(data string) string {
+		return `{"role":"user","content":[{"type":"input_image","image_url":"data:image/png;base64,` + data + `"}]}`
+	}
+	const summary = `,{"type":"compaction","encrypted_content":"The earlier conversation was replaced by this summary of it. Go on from here: a"},`
+	for _, c := range []struct {
+		agent, kind, between string
+		old, recent          bool // whether the model sees them
+	}{
+		{codexAgent, "turn", ",", true, true},
+		{codexAgent, "compaction", ",", false, false},
+		{codexAgent, "turn", summary, false, true},
+		{"other", "", summary, true, true},
+	} {
+		body := `{"model":"nano","input":[` + picture("AAAA") + c.between + picture("BBBB") + `]`
+		if c.kind != "" {
+			body += `,"client_metadata":{"x-codex-turn-metadata":"{\"request_kind\":\"` + c.kind + `\"}"}`
+		}
+		prompt := s.promptOf(c.agent, openai.ResponsesPath, body+"}")
+		if strings.Contains(prompt, "AAAA") != c.old || strings.Contains(prompt, "BBBB") != c.recent || strings.Contains(prompt, "left out") == c.old {
+			t.Errorf("for %+v, the model reads %s", c, prompt)
+		}
+	}
+}
+
+func TestOnlyAPDFThatClaudeCodesToolHasReadIsLeftOut(t *testing.T) {
+	s := newStage(t, api.Options{})
+	const pdf, claude = `{"type":"document","source":{"type":"base64","media_type":"application/pdf","data":"AAAA"}}`, "claude-cli/2.1.361 (external, cli)"
+	body := func(block string) string {
+		return `{"model":"nano","max_tokens":9,"messages":[{"role":"user","content":[` + block + `]}]}`
+	}
+	read := body(`{"type":"tool_result","tool_use_id":"a","content":[` + pdf + `]}`)
+	if prompt := s.promptOf(claude, openai.MessagesPath, read); strings.Contains(prompt, "AAAA") || !strings.Contains(prompt, "The PDF was left out") {
+		t.Errorf("the model reads %s", prompt)
+	}
+	for agent, refused := range map[string]string{"other": read, claude: body(pdf)} {
+		if status, text := s.ask(agent, openai.MessagesPath, refused); status != 400 || !strings.Contains(text, "does not support PDFs") {
+			t.Errorf("%s got %d: %s", agent, status, text)
+		}
 	}
 }
 

@@ -55,6 +55,7 @@ type Responses struct {
 // Messages is the dialect of Anthropic's /v1/messages. Its methods are in the files named messages_*.go.
 type Messages struct {
 	OnlyCounts bool // as at /v1/messages/count_tokens
+	ClaudeCode bool // see blind.go
 }
 
 func (Chat) api() string        { return "chat" }
@@ -77,10 +78,8 @@ func DialectAt(path, userAgent string) Dialect {
 	switch path {
 	case CompletionsPath:
 		return Chat{}
-	case MessagesPath:
-		return Messages{}
-	case MessagesPath + "/count_tokens":
-		return Messages{OnlyCounts: true}
+	case MessagesPath, MessagesPath + "/count_tokens":
+		return Messages{OnlyCounts: path != MessagesPath, ClaudeCode: strings.HasPrefix(userAgent, "claude-cli/")}
 	case ResponsesPath:
 		return ResponsesFor(userAgent)
 	case "/v1/completions":

@@ -59,7 +59,7 @@ var EngineErrors = map[wire.FinishReason]*Error{
 	wire.OverQuota10s:   overQuota("10"),
 	wire.OverQuota60s:   overQuota("60"),
 	wire.ContextTooLong: ContextTooLong(0), // a call puts in its own model's
-	wire.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Perhaps it could not process images, tools or schemas, or the order of the messages."},
+	wire.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Perhaps it could not process images, tools or schemas, or the order of the messages. In Codex, /compact leaves the images out."},
 }
 
 // ContextTooLong returns that error for a model with the given context. Agents shorten a conversation, and routers

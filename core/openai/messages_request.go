@@ -32,6 +32,7 @@ var messagesFields = fields{
 
 func (d Messages) readRequest(r *Reader, q *Request) {
 	p := &q.prompt
+	p.leavesOutPDFs = d.ClaudeCode
 	system := message{role: "system"}
 	for name := range r.Members() {
 		switch string(name) {
@@ -131,6 +132,9 @@ func readBlocks(r *Reader, m *message, p *promptBuilder, types ...string) {
 			m.parts = append(m.parts, part{text: readBlock(r, "text", r.Text)})
 		case "image":
 			m.parts = append(m.parts, part{image: readBlock(r, "source", r.imageSource)})
+		case "document":
+			r.ignore()
+			m.parts = append(m.parts, part{text: Quoted(documentLeftOut)})
 		case "thinking":
 			m.reasoning = append(m.reasoning, readBlock(r, "thinking", r.Text)...)
 		case "redacted_thinking": // only Anthropic's own models can read it
@@ -140,7 +144,7 @@ func readBlocks(r *Reader, m *message, p *promptBuilder, types ...string) {
 		case "tool_use":
 			m.calls = append(m.calls, readToolUse(r))
 		case "tool_result":
-			result := readToolResult(r)
+			result := readToolResult(r, p.leavesOutPDFs)
 			p.add(&result)
 		}
 	}
@@ -198,14 +202,17 @@ func readToolUse(r *Reader) (c toolCall) {
 	return c
 }
 
-func readToolResult(r *Reader) message {
-	m := message{role: "tool"}
+func readToolResult(r *Reader, leavesOutPDFs bool) message {
+	m, types := message{role: "tool"}, []string{"text", "image", "tool_reference", "document"}
+	if !leavesOutPDFs {
+		types = types[:3]
+	}
 	for name := range r.Members() {
 		switch string(name) {
 		case "tool_use_id":
 			m.callID = r.callID()
 		case "content":
-			readBlocks(r, &m, nil, "text", "image", "tool_reference")
+			readBlocks(r, &m, nil, types...)
 		case "is_error": // which a prompt can say only in words
 			if r.bool() {
 				m.parts = slices.Insert(m.parts, 0, part{text: Quoted("Error:")})

@@ -47,7 +47,11 @@ func (q *Request) readClientMetadata(r *Reader) {
 	}
 	for name := range r.Members() {
 		q.fromCodex = q.fromCodex || bytes.HasPrefix(name, []byte("x-codex-"))
-		r.ignore()
+		if string(name) == "x-codex-turn-metadata" && r.peek() == '"' {
+			q.asksForSummary = bytes.Contains(r.Text(), []byte(`\"request_kind\":\"compaction\"`))
+		} else {
+			r.ignore()
+		}
 	}
 }
 

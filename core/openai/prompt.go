@@ -39,9 +39,10 @@ type promptBuilder struct {
 	query, suffix  Quoted // see [link.TaskKind]
 
 	// messages is promptStart and the messages so far. The rest is inserted later, in the same memory.
-	messages                   []byte
-	hasToolMessages, hasImages bool
-	blind                      bool // see blind.go
+	messages        []byte
+	hasToolMessages bool
+	images, blindTo int // see blind.go
+	leavesOutPDFs   bool
 }
 
 const promptStart = `{"messages":[`
@@ -90,16 +91,18 @@ func (p *promptBuilder) hasMessages() bool { return len(p.messages) > len(prompt
 
 // add appends a message to the conversation.
 func (p *promptBuilder) add(m *message) {
-	for i := 0; p.blind && i < len(m.parts); i++ {
-		if m.parts[i].image != nil {
-			m.parts[i] = part{text: Quoted(imageLeftOut)}
+	for i := range m.parts {
+		if m.parts[i].image != nil && p.blindTo > 0 {
+			m.parts[i], p.blindTo = part{text: Quoted(imageLeftOut)}, p.blindTo-1
+		} else if m.parts[i].image != nil {
+			p.images++
 		}
 	}
 	b := append(append(separate(p.messages), `{"role":"`...), m.role...)
 	b = append(b, `","content":`...)
 	switch {
 	case m.hasImage():
-		b, p.hasImages = appendList(b, m.parts, appendPart), true
+		b = appendList(b, m.parts, appendPart)
 	case len(m.parts) > 0:
 		b = appendJoined(b, m.parts)
 	default:

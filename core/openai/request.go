@@ -35,6 +35,8 @@ type Request struct {
 	dropped          droppedTool
 	found            foundTools
 	fromCodex        bool // see offered.go
+	asksForSummary   bool // as Codex says of a compaction; see blind.go
+	summarisedImages int  // those before the last compaction item
 	compacts         bool // see responses_compaction.go
 	continues        bool // the client takes the answer for the rest of its last message
 	policyTokens     int  // the accord's limit on an answer
@@ -142,7 +144,7 @@ func (q *Request) CheckFeatures(m *wire.Model) *Error {
 		{len(p.tools) > 0, wire.Tools, "tools", "tools"},
 		{p.hasToolMessages, wire.Tools, "", "tool calls or their results"},
 		{p.jsonObject || p.jsonSchema != nil, wire.ResponseFormat, "", "a JSON response format"},
-		{p.hasImages, wire.Images, "", "images"},
+		{p.images > 0, wire.Images, "", "images"},
 		{p.reasoningEffort() != "", wire.ReasoningEffort, "", "a setting for reasoning"},
 		{len(p.stop) > 0, wire.StopStrings, "", "stop strings"},
 		{q.TopP != 1, wire.TopP, "top_p", "top_p"},

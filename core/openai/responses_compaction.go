@@ -23,6 +23,7 @@ var compactionFields = itemFields("encrypted_content")
 // readCompaction reads an item of the type compaction or compaction_trigger, and returns the message for it.
 func (q *Request) readCompaction(r *Reader, isTrigger bool) message {
 	m := message{role: "user"}
+	q.summarisedImages = q.prompt.images
 	for name := range r.Members() {
 		if string(name) != "encrypted_content" {
 			r.other(compactionFields)

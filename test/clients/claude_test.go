@@ -69,6 +69,9 @@ func (d *desk) wantGoesOnAfter(path, told string) {
 	d.wantSays(done.text, d.claude(task))
 	wantResults()
 	d.wantSays(done.text, d.claude("Go on.", "--continue"))
+	if prompts := d.engine.prompts(); !prompts[len(prompts)-1].has(told) {
+		d.Errorf("after a restart, the model reads %q", prompts[len(prompts)-1].said("tool"))
+	}
 	d.cluster.WantClean()
 }
 
@@ -76,7 +79,7 @@ func TestClaudeCodeGoesOnAfterAPDF(t *testing.T) {
 	d := newDesk(t, new(scriptedEngine))
 	const pdf = "%PDF-1.1\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n2 0 obj<</Type/Pages/Kids[3 0 R]/Count 1>>endobj\n" +
 		"3 0 obj<</Type/Page/Parent 2 0 R/MediaBox[0 0 99 99]>>endobj\ntrailer<</Root 1 0 R>>\n%%EOF\n"
-	d.wantGoesOnAfter(d.file("a.pdf", pdf), "does not accept whole PDF documents")
+	d.wantGoesOnAfter(d.file("a.pdf", pdf), "The PDF was left out")
 }
 
 func TestClaudeCodeGoesOnWithAModelThatTakesNoPictures(t *testing.T) {
@@ -96,6 +99,7 @@ func TestClaudeCodeGoesOnIfTheEngineRejectsAPicture(t *testing.T) {
 		return reply{text: p.said("tool")[0]}
 	})
 	d.wantSays("removed", d.claude(task))
+	d.wantSays("removed", d.claude("Go on.", "--continue"))
 	d.cluster.WantClean()
 }
 

@@ -111,18 +111,16 @@ func TestCodexCompactsAThreadThatNearlyFillsTheContext(t *testing.T) {
 	d.cluster.WantClean()
 }
 
-// Its user is told to clear earlier history, and types /compact.
-func TestCodexCompactsAThreadThatHasOutgrownMaxBody(t *testing.T) {
-	d := newDesk(t, new(scriptedEngine), "--policy=max_body=1500000")
-	d.take(d.viewing(4, 300, 300, "")...)
-	server := d.codex("app-server")
+// thread begins one in the server behind Codex's screens. Its result calls a method, whose turn must end with some text.
+func (d *desk) thread(args ...string) (wantTurn func(method, text, want string, pictures ...string)) {
+	server := d.codex(append(args, "app-server")...)
+	server.Env = append(server.Env, "CODEX_API_KEY=any")
 	requests, events := json.NewEncoder(must(server.StdinPipe())), bufio.NewScanner(must(server.StdoutPipe()))
 	events.Buffer(nil, 16<<20)
-	check(t, server.Start())
-	defer server.Wait()
-	defer server.Process.Kill()
+	check(d.T, server.Start())
+	d.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
 	call := func(method, params, until string) []byte {
-		check(t, requests.Encode(map[string]any{"id": 1, "method": method, "params": json.RawMessage(params)}))
+		check(d.T, requests.Encode(map[string]any{"id": 1, "method": method, "params": json.RawMessage(params)}))
 		for events.Scan() && !strings.Contains(events.Text(), until) {
 		}
 		return events.Bytes()
@@ -131,19 +129,62 @@ func TestCodexCompactsAThreadThatHasOutgrownMaxBody(t *testing.T) {
 	var started struct {
 		Result struct{ Thread struct{ ID string } }
 	}
-	check(t, json.Unmarshal(call("thread/start", "{}", `"result"`), &started))
-	wantTurn := func(method, text, want string) {
-		t.Helper()
-		params := fmt.Sprintf(`{"threadId":%q,"input":[{"type":"text","text":%q}]}`, started.Result.Thread.ID, text)
+	check(d.T, json.Unmarshal(call("thread/start", "{}", `"result"`), &started))
+	return func(method, text, want string, pictures ...string) {
+		d.Helper()
+		input := fmt.Sprintf(`{"type":"text","text":%q}`, text)
+		for _, path := range pictures {
+			input += fmt.Sprintf(`,{"type":"localImage","path":%q}`, path)
+		}
+		params := fmt.Sprintf(`{"threadId":%q,"input":[%s]}`, started.Result.Thread.ID, input)
 		if ended := call(method, params, `"turn/completed"`); !strings.Contains(string(ended), want) {
-			t.Fatalf("%s ended without %s: %s", method, want, ended)
+			d.Fatalf("%s ended without %s: %s", method, want, ended)
 		}
 	}
+}
+
+// Its user is told to clear earlier history, and types /compact.
+func TestCodexCompactsAThreadThatHasOutgrownMaxBody(t *testing.T) {
+	d := newDesk(t, new(scriptedEngine), "--policy=max_body=1500000")
+	d.take(d.viewing(4, 300, 300, "")...)
+	wantTurn := d.thread()
 	wantTurn("turn/start", task, "ran out of room")
 	d.engine.follow(func(*prompt) reply { return done })
 	wantTurn("thread/compact/start", "", `"status":"completed"`)
 	wantTurn("turn/start", "Go on.", `"status":"completed"`)
 	d.cluster.WantClean()
+}
+
+// The refusal tells its user to type /compact.
+func TestCodexGoesOnIfTheEngineRejectsAPicture(t *testing.T) {
+	for _, provider := range []string{"link", "openai"} {
+		for _, whose := range []string{"a tool's", "the user's"} {
+			t.Run(provider+"/"+whose, func(t *testing.T) {
+				d := newDesk(t, new(scriptedEngine))
+				view := d.viewing(1, 99, 99, "")[0]
+				d.engine.follow(func(p *prompt) reply {
+					switch {
+					case p.has("[picture]"):
+						return reply{refusal: "cannot identify image file"}
+					case p.has(summary):
+						return done
+					case isCompaction(p) && p.has("A picture was left out"):
+						return reply{text: summary}
+					}
+					return reply{tool: view.tool, arguments: view.arguments}
+				})
+				wantTurn := d.thread("--config=model_provider="+provider, "--config=openai_base_url="+d.cluster.Links[0]+"/v1")
+				var pictures []string
+				if whose == "the user's" {
+					pictures = append(pictures, d.picture("own.png", 99, 99))
+				}
+				wantTurn("turn/start", task, "/compact", pictures...)
+				wantTurn("thread/compact/start", "", `"status":"completed"`)
+				wantTurn("turn/start", "Go on.", done.text)
+				d.cluster.WantClean()
+			})
+		}
+	}
 }
 
 func TestCodexWaitsForASlowFirstToken(t *testing.T) {
