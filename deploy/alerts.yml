@@ -168,7 +168,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The stored data can bear the loss of only {{ $value }} more of the vaults; do not stop any vault"
+          summary: "{{ if lt $value 0.0 }}Some stored data may be unreadable{{ else }}The stored data can bear the loss of only {{ $value }} more of the vaults{{ end }}; do not stop any vault"
           runbook: docs/operate/runbook.md#stored-data-can-bear-few-more-losses
       - alert: TapsealDataDegraded
         expr: min(tapseal_vault_loss_margin) == 2

@@ -8,12 +8,12 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// sampleRate is the most samples a second that a deployment may ask for. Eight cores kept up with about so many of the
+// SampleRate is the most samples a second that a deployment may ask for. Eight cores kept up with about so many of the
 // stand-in's (journal/long-runs.md). Links stop while an audit is far behind, since a cheat would look the same.
-const sampleRate = 500
+const SampleRate = 500
 
 // MostSamples returns the most samples that a deployment may ask of an epoch.
-func MostSamples(epoch time.Duration) uint32 { return uint32(min(sampleRate*epoch.Seconds(), 1<<20)) }
+func MostSamples(epoch time.Duration) uint32 { return uint32(min(SampleRate*epoch.Seconds(), 1<<20)) }
 
 // MostFollowUps returns the highest quota of reserves that a deployment may have, so that no order stops its service.
 func MostFollowUps(epoch time.Duration) int { return int(MostSamples(epoch)) / evidence.MaxReserve }

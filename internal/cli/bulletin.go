@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/reports"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has "standing" and "findings" for the operator, who gets only an office's bulletin, through the taps.
@@ -45,7 +46,15 @@ func (c periodFlags) bulletin(ctx context.Context, inside *node.Self) (*wire.Bul
 
 func printCounts(o OutputFlags, b *wire.Bulletin, findings []wire.FindingCount) (err error) {
 	if len(findings) > 0 {
-		err = PrintRows(o, findings, "KIND\tSUBJECT\tCOUNT", func(f wire.FindingCount) string {
+		type row struct {
+			wire.FindingCount
+			Detail string `json:"detail"` // which the other parties' rows have
+		}
+		rows := make([]row, len(findings))
+		for i, f := range findings {
+			rows[i] = row{f, "ask the office"}
+		}
+		err = PrintRows(o, rows, "KIND\tSUBJECT\tCOUNT", func(f row) string {
 			return fmt.Sprintf("%s\t%s\t%d", f.Kind, f.Subject, f.Count)
 		})
 	} else if !o.JSON {
@@ -78,10 +87,23 @@ func (c standingCmd) runInside(ctx context.Context, inside *node.Self) error {
 	if err != nil {
 		return err
 	}
-	violated := b.Mismatch+b.Missed > 0 || slices.ContainsFunc(findings, func(f wire.FindingCount) bool { return f.Kind == "concealment" })
+	failed := b.Mismatch+b.Missed > 0
+	concealed := slices.ContainsFunc(findings, func(f wire.FindingCount) bool { return f.Kind == "concealment" })
+	violated := failed || concealed
 	if c.JSON {
+		overall, claims := standing.ComplianceUnconfirmed, map[string]any{}
+		if violated {
+			overall = standing.NotCompliant
+		}
+		for name, isViolated := range map[string]bool{"answers": failed, "coverage": concealed, "compute": false, "channels": false} {
+			state := standing.Unconfirmed
+			if isViolated {
+				state = standing.Violated
+			}
+			claims[name] = map[string]any{"state": state}
+		}
 		err = json.NewEncoder(os.Stdout).Encode(map[string]any{
-			"violation": violated, "time": time.Unix(b.Time, 0).UTC(), "epoch": b.Epoch, "last_failed_epoch": b.LastFailed,
+			"standing": overall, "claims": claims, "time": time.Unix(b.Time, 0).UTC(), "epoch": b.Epoch, "last_failed_epoch": b.LastFailed,
 			"match": b.Match, "mismatch": b.Mismatch, "reveal_missed": b.Missed, "findings": append([]wire.FindingCount{}, b.Findings...),
 		})
 	} else {

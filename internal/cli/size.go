@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/accord"
 )
 
 // A cost is a role's processor time: in cores for each link that has traffic, and otherwise in µs.
@@ -30,6 +33,8 @@ const (
 	// The longest answers are the likeliest to be drawn by byte. This is for the reference load, whose p99 is thrice its mean.
 	drawnLength = 1.15
 
+	mostHold, mostSamples = 1000, accord.SampleRate * 3600
+
 	tapsCores = 2.0 // busy ones, beyond which another link is better than a larger tap
 	busyShare = 0.5 // of a machine's cores, beyond which the p99 doubles
 	fullShare = 0.8 // of a disk, beyond which clients get 429
@@ -37,14 +42,14 @@ const (
 
 type sizeCmd struct {
 	Rate         float64       `required:"" placeholder:"PER_S" help:"Requests a second, at the peak."`
-	PromptTokens float64       `default:"1155" placeholder:"N" help:"The mean prompt (default: 1,155)."`
-	AnswerTokens float64       `default:"211" placeholder:"N" help:"The mean answer (default: 211)."`
+	PromptTokens float64       `default:"1155" placeholder:"N" help:"The mean prompt (default: 1155)."`
+	AnswerTokens float64       `default:"211" placeholder:"N" help:"The mean answer, which is 0 for embeddings (default: 211)."`
 	Links        uint32        `placeholder:"N" help:"Links (default: as few as carry the load, and one to spare)."`
 	Epoch        time.Duration `default:"5m" help:"The policy's epoch."`
 	Hold         uint32        `default:"12" help:"The policy's hold, in epochs."`
-	Samples      float64       `default:"3000" placeholder:"PER_HOUR" help:"Samples an hour (default: 3,000)."`
+	Samples      float64       `default:"3000" placeholder:"PER_HOUR" help:"Samples an hour (default: 3000)."`
 	Pace         float64       `default:"50" placeholder:"TOKENS_PER_S" help:"How fast a checker's engine writes one answer (default: 50)."`
-	Prefill      float64       `default:"5000" placeholder:"TOKENS_PER_S" help:"How fast it reads one prompt (default: 5,000)."`
+	Prefill      float64       `default:"5000" placeholder:"TOKENS_PER_S" help:"How fast it reads one prompt (default: 5000)."`
 	OutputFlags
 }
 
@@ -89,12 +94,20 @@ func (c sizeCmd) rows() []sizeRow {
 }
 
 func (c sizeCmd) Run() error {
-	for _, n := range []float64{c.Rate, c.PromptTokens, c.AnswerTokens, c.Epoch.Seconds(), c.Samples, c.Pace, c.Prefill} {
-		if !(0 < n && n < 1e9) {
+	for _, n := range []float64{c.Rate, c.PromptTokens, c.PromptTokens + c.AnswerTokens, c.Epoch.Seconds(), c.Samples, c.Pace, c.Prefill} {
+		if !(0 < n && n < 1e9) || c.AnswerTokens < 0 {
 			return errors.New("rates, tokens, samples and the epoch must each be above 0, and below a billion")
 		}
 	}
 	rows := c.rows()
+	switch {
+	case rows[0].Nodes > wire.MaxTaps:
+		return fmt.Errorf("that is %.0f links, and a site has at most %d: size each of several sites", rows[0].Nodes, wire.MaxTaps)
+	case c.Hold > mostHold:
+		return fmt.Errorf("--hold is at most %d", mostHold)
+	case c.Samples > mostSamples:
+		return fmt.Errorf("--samples is at most %d, which is as many as the replicas can take", mostSamples)
+	}
 	err := PrintRows(c.OutputFlags, rows, "ROLE\tNODES\tCORES EACH\tDISK EACH", func(r sizeRow) string {
 		return fmt.Sprintf("%s\t%.0f\t%.0f\t%.0f GB", r.Role, r.Nodes, r.Cores, max(r.DiskGB, 1))
 	})
@@ -105,5 +118,6 @@ func (c sizeCmd) Run() error {
 	fmt.Printf("\nEach checker's engines must hold every model, and run %.0f replays at once. They read %.0f tokens a second, and write %.0f.\n",
 		rows[4].Replays, tokens*c.PromptTokens, tokens*c.AnswerTokens)
 	fmt.Println("That leaves each machine half idle with a link or one rack of three down. It leaves out your own engines, and is no substitute for a rehearsal.")
+	fmt.Println(`It takes every prompt for new text, so agents need much less. For them, and for memory, see "Sizing" in the documents.`)
 	return nil
 }

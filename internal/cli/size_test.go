@@ -2,6 +2,7 @@ package cli
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 )
@@ -22,6 +23,23 @@ func TestSizeGivesTheCoresThatWereMeasured(t *testing.T) {
 		}
 		if replays := c.rows()[4].Replays; replays != 9 { // Twice 3,000 an hour, for about 5.2 s each.
 			t.Errorf("a checker is given %v replays at once", replays)
+		}
+	}
+}
+
+func TestSizeRefusesWhatNoSiteCanHave(t *testing.T) {
+	for want, change := range map[string]func(*sizeCmd){
+		"":              func(c *sizeCmd) { c.AnswerTokens = 0 },
+		"above 0":       func(c *sizeCmd) { c.AnswerTokens = -1 },
+		"several sites": func(c *sizeCmd) { c.Rate = 1e8 },
+		"at most 256":   func(c *sizeCmd) { c.Links = 257 },
+		"--hold":        func(c *sizeCmd) { c.Hold = math.MaxUint32 },
+		"--samples":     func(c *sizeCmd) { c.Samples = 9e8 },
+	} {
+		c := sizeCmd{Rate: 1000, PromptTokens: 1155, AnswerTokens: 211, Epoch: 5 * time.Minute, Samples: 3000, Pace: 50, Prefill: 5000}
+		change(&c)
+		if err := c.Run(); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v gives %v", c, err)
 		}
 	}
 }

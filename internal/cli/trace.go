@@ -25,11 +25,16 @@ import (
 
 // traceCmd reads the gateways' request logs. docs/operate/requests.md explains the stages.
 type traceCmd struct {
-	ID  string   `arg:"" optional:"" help:"The client's X-Request-Id, or its response's id (default: compare the slowest 1% of recent requests with the rest)."`
+	ID  string   `arg:"" optional:"" help:"A response's X-Request-Id, or the id in its body (default: compare the slowest 1% of recent requests with the rest)."`
 	Dir string   `type:"path" placeholder:"D" help:"The folder that holds accord.toml and keys/."`
 	As  string   `placeholder:"NAME" help:"Use this node's key."`
 	Log []string `type:"existingfile" sep:"none" placeholder:"FILE" help:"Read this request log, and ask no gateway. May be repeated."`
 	OutputFlags
+}
+
+type traceRow struct {
+	requestlog.Line
+	Slowest string `json:"slowest"`
 }
 
 var requestDigits = regexp.MustCompile(`[0-9a-f]{24}`)
@@ -52,10 +57,16 @@ func (c traceCmd) Run(ctx context.Context) error {
 	}
 	slices.SortStableFunc(lines, func(a, b requestlog.Line) int { return a.Time.Compare(b.Time) })
 	switch {
+	case len(lines) == 0 && id == "":
+		return errors.New("what was read has no line of a request log: it is empty, compressed, or another kind of file")
 	case len(lines) == 0:
 		return errors.New("no request log that was read has such a line: the request may be still open, too old, or refused by its tap before it reached a gateway")
 	case c.JSON:
-		return PrintRows(c.OutputFlags, lines, "", nil)
+		rows := make([]traceRow, len(lines))
+		for i, l := range lines {
+			rows[i] = traceRow{l, slowestStage(&l).String()}
+		}
+		return PrintRows(c.OutputFlags, rows, "", nil)
 	case id == "":
 		return printSlowest(lines)
 	}
@@ -111,20 +122,20 @@ func placesOf(l *requestlog.Line, stage requestlog.Stage) []string {
 		return late
 	}
 	switch stage {
-	case requestlog.Link:
+	case requestlog.Network:
 		if l.Moved {
 			return []string{"the gateway from which it was moved"}
 		}
 		return []string{l.Tap + " to " + l.Gateway}
-	case requestlog.Gateway:
+	case requestlog.Queue:
 		return []string{l.Gateway}
 	case requestlog.Engine, requestlog.Generation:
 		return []string{cmp.Or(l.Server, "the engine of "+l.Gateway)}
-	case requestlog.Vaults:
+	case requestlog.Retain:
 		return or(l.LateVaults, "the vaults")
 	case requestlog.Commit:
 		return or(l.LateReplicas, "the replicas")
-	case requestlog.Reader:
+	case requestlog.Client:
 		return []string{"the client of " + l.Tap}
 	}
 	return []string{l.Tap}
@@ -137,15 +148,19 @@ func allStages() (stages []requestlog.Stage) {
 	return stages
 }
 
-func printTrace(l *requestlog.Line) error {
+func slowestStage(l *requestlog.Line) requestlog.Stage {
 	waited := func(stage requestlog.Stage) float64 {
 		if stage == requestlog.Generation { // The client waits only for one token at a time.
 			return l.Ms[stage.String()] / float64(max(l.CompletionTokens, 1))
 		}
 		return l.Ms[stage.String()]
 	}
+	return slices.MaxFunc(allStages(), func(a, b requestlog.Stage) int { return cmp.Compare(waited(a), waited(b)) })
+}
+
+func printTrace(l *requestlog.Line) error {
 	where := func(stage requestlog.Stage) string { return typed.Printable(strings.Join(placesOf(l, stage), ", ")) }
-	slowest := slices.MaxFunc(allStages(), func(a, b requestlog.Stage) int { return cmp.Compare(waited(a), waited(b)) })
+	slowest := slowestStage(l)
 	fmt.Printf("The longest wait was in the stage %q: %.1f ms, at %s.\n", slowest, l.Ms[slowest.String()], where(slowest))
 	fmt.Println(typed.Printable(fmt.Sprintf("%s for %s came at %s UTC, and ended as %q after %.1f ms, with %d tokens in and %d out.",
 		l.ID, l.Model, l.Time.UTC().Format(time.DateTime), l.Outcome, l.Ms["total"], l.PromptTokens, l.CompletionTokens)))

@@ -226,6 +226,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	if inside != nil {
 		markUnreached(ctx, inside, nodes, lines)
 	}
+	if late, _ := progress.judge(wire.Node{Role: wire.Vault}); outside == nil && late == Behind && data.State != OK {
+		blameVaults(lines)
+	}
 	if inside != nil && len(rings.Racks()) > 0 {
 		lines = append(lines, judgeRacks(rings, vaults, nodes, lines))
 	}

@@ -66,6 +66,7 @@ func WhomToCall(a *wire.Accord, l Line) string {
 	switch {
 	case l.State == OK || l.State == NotChecked:
 		return ""
+	case l.Detail == unrevealedDetail:
 	case isAwaited:
 		return named
 	case isNode && !n.Role.Inside():

@@ -17,6 +17,7 @@ import (
 // These reasons show that the ledger is behind, though the replicas answer.
 const (
 	replicasRefuseDetail = "the replicas take no records: they are catching up or full, or the audit is overdue"
+	unrevealedDetail     = "the replicas take no records while your reveals are overdue"
 	unsealedDetail       = "no published seal covers answers that it has released"
 )
 
@@ -48,6 +49,15 @@ func explainRefusal(ctx context.Context, self *node.Self, tap wire.Node, line *L
 		if ask(ctx, self, tap, wire.RefusalQuestion+string(r.cause)) == OK {
 			line.Detail, line.Advice = r.detail, r.advice
 			return
+		}
+	}
+}
+
+// blameVaults rewrites the lines of the taps that the replicas refuse, for a site whose vaults are unwell and late.
+func blameVaults(lines []Line) {
+	for i, l := range lines {
+		if l.Detail == replicasRefuseDetail {
+			lines[i].Detail, lines[i].Advice = unrevealedDetail, "see to the vaults"
 		}
 	}
 }

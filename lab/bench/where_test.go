@@ -11,7 +11,7 @@ func TestTheSlowestRequestsOfTheMeasuredPeriodAreComparedWithAll(t *testing.T) {
 	var log []byte
 	add := func(n int, at time.Duration, tap string, vaults, generation int) {
 		for range n {
-			log = fmt.Appendf(log, `{"time":%q,"tap":%q,"ms":{"vaults":%d,"generation":%d}}`+"\n", from.Add(at).Format(time.RFC3339), tap, vaults, generation)
+			log = fmt.Appendf(log, `{"time":%q,"link":%q,"ms":{"retain":%d,"generation":%d}}`+"\n", from.Add(at).Format(time.RFC3339), tap, vaults, generation)
 		}
 	}
 	add(5, -time.Second, "tap-0", 900, 0) // in the warm-up
@@ -22,8 +22,8 @@ func TestTheSlowestRequestsOfTheMeasuredPeriodAreComparedWithAll(t *testing.T) {
 	log = append(log, `{"time":"torn`...)
 
 	for pace, want := range map[float64]string{
-		0:  "in_vaults=3.0/2.0 vaults_p99=102.0 in_generation=50.0/5000.0 slowest_at=tap-2:100% logged=200",
-		50: "in_vaults=3.0/102.0 in_generation=50.0/0.0 slowest_at=tap-1:100% logged=200",
+		0:  "in_retain=3.0/2.0 retain_p99=102.0 in_generation=50.0/5000.0 slowest_at=tap-2:100% logged=200",
+		50: "in_retain=3.0/102.0 in_generation=50.0/0.0 slowest_at=tap-1:100% logged=200",
 	} {
 		var f Figures
 		addSlowest(&f, appendRequests(nil, log, from, Plan{Duration: 2 * time.Second, Pace: pace}))

@@ -54,6 +54,9 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 		status := c.Run("status", "--as=vault-0")
 		return status.Exit == 0 && strings.Contains(status.Stdout, "are well, but SAMPLES HAVE FAILED")
 	})
+	if told := c.Must("standing", "--as=gateway-0", "--json"); !strings.Contains(told, `"standing":"not-compliant"`) || !strings.Contains(told, `"answers":{"state":"violated"}`) {
+		t.Errorf("the operator's standing is %s", told)
+	}
 	file := func(name any) string { return filepath.Join(c.Dir, fmt.Sprint("evidence-", name)) }
 	for _, e := range epochs {
 		c.Must("export", fmt.Sprint("--epoch=", e.Epoch), "--out", file(e.Epoch))

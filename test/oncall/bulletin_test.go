@@ -170,3 +170,23 @@ func TestTheOperatorIsNotToldToCallAboutACheckerThatIsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOperatorWhoseVaultsAreDownIsToldToCallNobodyElse(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--deadline=5s")
+		c.Chat(20)
+		c.Kill("vault")
+		for range 10 {
+			c.Post("tap-0", bubble.Request("hello", 2, true))
+			time.Sleep(settled)
+			for name, party := range calls(t, c) {
+				if party != "your own staff" {
+					t.Fatalf("the operator is told to call %s about %s", party, name)
+				}
+			}
+		}
+		if delayed := c.Metric("gateway-0", `gateway_delayed_total{stage="retain"}`); delayed > 0 {
+			t.Errorf("%v refusals are counted as delayed answers", delayed)
+		}
+	})
+}

@@ -151,7 +151,7 @@ func TestARequestsLineNamesTheSlowStageAndItsNodes(t *testing.T) {
 			return s.line("gateway-0", s.ask(short, nil))
 		}
 		l = stall("vault")
-		wantSlow(t, l, requestlog.Vaults)
+		wantSlow(t, l, requestlog.Retain)
 		if !slices.Equal(l.LateVaults, s.Names("vault")) {
 			t.Errorf("the late vaults are %v", l.LateVaults)
 		}
@@ -162,9 +162,9 @@ func TestARequestsLineNamesTheSlowStageAndItsNodes(t *testing.T) {
 		}
 
 		long := strings.Replace(bubble.Request("hello", 400, false), "{", `{"logprobs":true,"top_logprobs":5,`, 1)
-		wantSlow(t, s.line("gateway-0", s.ask(long, func(*http.Response) { time.Sleep(fault) })), requestlog.Reader, requestlog.Generation)
+		wantSlow(t, s.line("gateway-0", s.ask(long, func(*http.Response) { time.Sleep(fault) })), requestlog.Client, requestlog.Generation)
 
-		for stage, want := range map[string]float64{"vaults": 1, "commit": 1, "release": 0, "link": 0} {
+		for stage, want := range map[string]float64{"retain": 1, "commit": 1, "tap": 0, "network": 0} {
 			if got := s.Metric("gateway-0", `gateway_delayed_total{stage="`+stage+`"}`); got != want {
 				t.Errorf("%v requests are counted as delayed by %q", got, stage)
 			}
@@ -198,7 +198,7 @@ func TestEveryRequestHasOneLineHoweverItEnds(t *testing.T) {
 				if n := len(s.lines("gateway-0", "")) + len(s.lines("gateway-1", "")); n != 1+50 {
 					t.Errorf("51 requests have %d lines", n)
 				}
-				if n := s.Metric("gateway-0", `gateway_delayed_total{stage="release"}`); n > 0 {
+				if n := s.Metric("gateway-0", `gateway_delayed_total{stage="tap"}`); n > 0 {
 					t.Errorf("%v requests are counted as delayed by their release", n)
 				}
 
@@ -225,7 +225,7 @@ func TestAWholeAnswerThatTheReplicasNeverTookIsLoggedAsUncommitted(t *testing.T)
 		s := start(t, 0)
 		s.HangDisk("replica")
 		l := s.line("gateway-0", s.ask(bubble.Request("hello", 5, false), nil))
-		if l.Outcome != "uncommitted" || l.Ms["commit"] < 1000 || l.Ms["release"] > 20 {
+		if l.Outcome != "uncommitted" || l.Ms["commit"] < 1000 || l.Ms["tap"] > 20 {
 			t.Errorf("the line is %+v", l)
 		}
 		s.MendDisk("replica")
@@ -250,7 +250,7 @@ func TestAnAnswerOfAProbesLengthShowsNothingOfItsReader(t *testing.T) {
 		s := start(t, 0)
 		for _, streamed := range []bool{false, true} {
 			id := s.ask(bubble.Request("hello", 16, streamed), func(*http.Response) { time.Sleep(10 * time.Second) })
-			if l := s.line("gateway-0", id); l.Ms["reader"] > 0 || l.Ms["total"] > 20 {
+			if l := s.line("gateway-0", id); l.Ms["client"] > 0 || l.Ms["total"] > 20 {
 				t.Errorf("the line is %+v", l)
 			}
 		}

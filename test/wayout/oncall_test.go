@@ -106,6 +106,9 @@ func TestTraceNamesEachSlowStageInsideTheFirewall(t *testing.T) {
 		harness.Eventually(t, "the line of "+id, func() bool { out = o.run("trace " + id); return strings.Contains(out, id) })
 		t.Log(out)
 		got := regexp.MustCompile(`^The longest wait was in the stage "(\w+)": ([\d.]+) ms, at (.*)\.\n`).FindStringSubmatch(out)
+		if row := o.run("trace --json " + id); !strings.Contains(row, `"link":"tap-0"`) || !strings.Contains(row, `"slowest":"`+stage+`"`) {
+			t.Errorf("with --json, trace prints %s", row)
+		}
 		// A process takes a while to wake, so the true delay is between the fault's length and what the client saw.
 		const within = 20 * time.Millisecond
 		isRight := func(d time.Duration) bool { return fault-within <= d && d <= max(fault+within, took) }
@@ -131,10 +134,10 @@ func TestTraceNamesEachSlowStageInsideTheFirewall(t *testing.T) {
 		ask(short, 0)
 	}
 	want("engine", "the engine of gateway-0", ask(harness.Request(longPrompt, 5, true), 0))
-	want("vaults", strings.Join(o.names("vault"), ", "), paused(o.names("vault")...))
+	want("retain", strings.Join(o.names("vault"), ", "), paused(o.names("vault")...))
 	want("commit", "replica-1, replica-3", paused("replica-1", "replica-3"))
 	want("tap", "tap-0", paused("tap-0"))
-	want("reader", "the client of tap-0", ask(strings.Replace(harness.Request("hello", 200, false), "{", `{"logprobs":true,"top_logprobs":5,`, 1), fault))
+	want("client", "the client of tap-0", ask(strings.Replace(harness.Request("hello", 200, false), "{", `{"logprobs":true,"top_logprobs":5,`, 1), fault))
 
 	// Nobody ever reads this pipe, so the log's first write waits for ever.
 	pipe := filepath.Join(t.TempDir(), "pipe")

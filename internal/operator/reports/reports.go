@@ -36,6 +36,9 @@ func Ask(ctx context.Context, self *node.Self, taps []string) Reports {
 	})
 	r := Reports{ByTap: map[string]*pb.TapReport{}}
 	for i, reply := range replies {
+		if why := wire.Refusal(reply.GetRefusing()); why == wire.ReplicasRefuse || why == wire.DrawIsUnfetched {
+			reply.LagSeconds = nil // A replica that takes no records on purpose is not slow.
+		}
 		r.ByTap[taps[i]] = reply
 		b := new(wire.Bulletin)
 		if wire.Unmarshal(reply.GetBulletin(), b) == nil && (r.Bulletin == nil || b.Time > r.Bulletin.Time) && b.Verify(self.Accord()) == nil {

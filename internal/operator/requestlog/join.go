@@ -169,12 +169,12 @@ func (j *joiner) committed(m link.Commit) {
 	}
 }
 
-// end works out a request's stages. Each of the two nodes has measured by its own clock, and the link has what the tap saw of
+// end works out a request's stages. Each of the two nodes has measured by its own clock, and the network has what the tap saw of
 // the request's absence beyond what the gateway did.
 func (j *joiner) end(r *request, e link.Ending, now time.Duration) {
 	s := &r.stages
 	r.finish, r.moved, r.total = e.Finish, e.Moved, e.Waited.Duration()+e.Away.Duration()+e.After.Duration()
-	s[Tap], s[Reader] = e.Waited.Duration(), e.Reader.Duration()
+	s[Tap], s[Client] = e.Waited.Duration(), e.Reader.Duration()
 	if r.last.flush == nil {
 		r.last.at = now
 	}
@@ -186,10 +186,10 @@ func (j *joiner) end(r *request, e link.Ending, now time.Duration) {
 	}
 	s[Engine], s[Generation] = r.first.at-r.started, r.last.at-r.first.at
 	if f := r.last.flush; f != nil && f.retained > 0 && e.Finish != wire.Disconnected {
-		s[Link] = max(e.Away.Duration()-(f.retained-r.arrived), 0)
-		s[Release] = max(e.After.Duration()-s[Reader]-f.commit, 0)
+		s[Network] = max(e.Away.Duration()-(f.retained-r.arrived), 0)
+		s[Schedule] = max(e.After.Duration()-s[Client]-f.commit, 0)
 	}
-	r.began = r.arrived - s[Tap] - s[Link]/2
+	r.began = r.arrived - s[Tap] - s[Network]/2
 
 	r.meet(r.first, now)
 	r.meet(r.last, now)
@@ -200,9 +200,12 @@ func (j *joiner) end(r *request, e link.Ending, now time.Duration) {
 		}
 	}
 	if f := r.last.flush; f != nil && !f.committed && e.Finish == wire.Uncommitted { // The tap gave up waiting.
-		s[Commit], s[Release] = max(s[Commit], s[Release]), 0
+		s[Commit], s[Schedule] = max(s[Commit], s[Schedule]), 0
 	}
-	s[Gateway] += r.started - r.arrived
+	if !j.log.scheduled {
+		s[Tap], s[Schedule] = s[Tap]+s[Schedule], 0
+	}
+	s[Queue] += r.started - r.arrived
 	j.log.add(r)
 	j.free = append(j.free, r)
 }
@@ -220,8 +223,8 @@ func (r *request) meet(o output, now time.Duration) {
 	if f.retained > 0 {
 		now = f.retained
 	}
-	if now-o.at+f.commit >= s[Gateway]+s[Vaults]+s[Commit] {
-		s[Gateway], s[Vaults], s[Commit] = f.at-ready, ready-o.at+now-f.at, f.commit
+	if now-o.at+f.commit >= s[Queue]+s[Retain]+s[Commit] {
+		s[Queue], s[Retain], s[Commit] = f.at-ready, ready-o.at+now-f.at, f.commit
 		r.lateVaults, r.lateReplicas = f.lateVaults, f.lateReplicas
 	}
 }

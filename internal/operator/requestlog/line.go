@@ -16,33 +16,33 @@ import (
 // A Stage is a part of a request's time.
 type Stage int
 
-// The stages are in the order in which a request meets them. Gateway, Vaults and Commit are met once for each frame of an
+// The stages are in the order in which a request meets them. Queue, Retain and Commit are met once for each frame of an
 // answer. They have the times of its slowest frame.
 const (
-	Tap        Stage = iota // from the end of the upload to the admission
-	Link                    // between the tap and the gateway, both ways, until the tap has hashed the last frame
-	Gateway                 // waiting for its turn at the engine, and for its frame to be flushed
+	Tap        Stage = iota // from the end of the upload to the admission, and with no release schedule the last write
+	Network                 // between the tap and the gateway, both ways, until the tap has hashed the last frame
+	Queue                   // in the gateway: for its turn at the engine, and for its frame to be flushed
 	Engine                  // until the first output
 	Generation              // until the last
-	Vaults                  // until they had the frame
+	Retain                  // until the vaults had the frame
 	Commit                  // until a majority of the replicas had its records
-	Release                 // until the tap had written the last byte; under a release schedule, that waits for its tick
-	Reader                  // for the client to make room for that byte
+	Schedule                // under a release schedule, until the tap had written the last byte
+	Client                  // for the client to make room for that byte
 	Stages
 )
 
 func (s Stage) String() string {
-	return [...]string{"tap", "link", "gateway", "engine", "generation", "vaults", "commit", "release", "reader"}[s]
+	return [...]string{"tap", "network", "queue", "engine", "generation", "retain", "commit", "schedule", "client"}[s]
 }
 
 // IsAudit reports whether a site with no audit would not have the stage.
-func (s Stage) IsAudit() bool { return s != Engine && s != Generation && s != Reader }
+func (s Stage) IsAudit() bool { return s != Engine && s != Generation && s != Client }
 
 // A Line is a line of the log, as it is read. [encoder.append] writes it, and docs/operate/requests.md explains it.
 type Line struct {
 	Time             time.Time          `json:"time"`
 	ID               string             `json:"id"`
-	Tap              string             `json:"tap"`
+	Tap              string             `json:"link"`
 	Gateway          string             `json:"gateway"`
 	Model            string             `json:"model"`
 	Profile          string             `json:"profile,omitempty"`
@@ -133,7 +133,7 @@ func (e *encoder) membersOf(r route) (b []byte) {
 	} else if len(e.routes) >= most {
 		clear(e.routes)
 	}
-	for _, member := range [][2]string{{"tap", r.tap}, {"gateway", e.gateway}, {"model", r.model}, {"profile", r.profileName()}, {"server", r.server}} {
+	for _, member := range [][2]string{{"link", r.tap}, {"gateway", e.gateway}, {"model", r.model}, {"profile", r.profileName()}, {"server", r.server}} {
 		if member[1] != "" {
 			b, _ = jsontext.AppendQuote(append(b, `,"`+member[0]+`":`...), member[1]) // It replaces what is not UTF-8.
 		}

@@ -87,7 +87,7 @@ func Open(self *node.Self, o Options, lateVaults func(limit time.Duration) []str
 			"Requests that have ended, by how, and by whose doing.", monitor.Of(l.outcomes[finish].Load))
 	}
 	for stage := range Stages {
-		if stage.IsAudit() {
+		if stage.IsAudit() && stage != Schedule {
 			self.Counter(fmt.Sprintf("gateway_delayed_total{stage=%q}", stage),
 				"Requests to which the audit added over 25 ms, by their slowest stage.", monitor.Of(l.delayed[stage].Load))
 		}
@@ -181,7 +181,7 @@ func (l *Log) count(r *request) {
 	var added time.Duration
 	slowest := Tap
 	for stage := range Stages {
-		if stage.IsAudit() && (stage != Release || !l.scheduled) {
+		if stage.IsAudit() && stage != Schedule {
 			added += r.stages[stage]
 			if r.stages[stage] > r.stages[slowest] {
 				slowest = stage
@@ -189,7 +189,7 @@ func (l *Log) count(r *request) {
 		}
 	}
 	l.added(added)
-	if added > objective {
+	if added > objective && r.finish != wire.Overloaded && r.finish != wire.Unavailable { // Those count as errors.
 		l.delayed[slowest].Add(1)
 	}
 	if r.streamed {

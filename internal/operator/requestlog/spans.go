@@ -78,7 +78,7 @@ func (e *encoder) span(tracer trace.Tracer, r *request) {
 	}
 	id := openai.IDOf(r.salt)
 	span.SetAttributes(
-		attribute.String("tapseal.id", "req_"+string(id[:])), attribute.String("tapseal.tap", r.tap),
+		attribute.String("tapseal.id", "req_"+string(id[:])), attribute.String("tapseal.link", r.tap),
 		attribute.String("gen_ai.request.model", r.model), attribute.String("tapseal.profile", r.profileName()),
 		attribute.String("tapseal.server", r.server), attribute.String("tapseal.outcome", r.finish.String()),
 		attribute.Int("gen_ai.usage.input_tokens", int(r.usage.Prompt)), attribute.Int("gen_ai.usage.output_tokens", int(r.usage.Completion)),
