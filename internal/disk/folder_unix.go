@@ -54,8 +54,25 @@ func (f Folder) Read(name string, offset int64, buf []byte) error {
 	return f.withDescriptor(name, "read", unix.O_RDONLY, transferAll(unix.Pread, offset, buf))
 }
 
+// A large write reaches the disk a slice at a time. Otherwise its sync would queue all of it there at once, and the syncs for
+// which answers wait would be behind it. See journal/large-bodies.md.
+const largeWrite, writeSlice = 1 << 20, 256 << 10
+
 func (f Folder) Write(name string, offset int64, data []byte) error {
-	return f.withDescriptor(name, "write", unix.O_WRONLY|unix.O_CREAT, transferAll(unix.Pwrite, offset, data))
+	write := unix.Pwrite
+	if len(data) > largeWrite {
+		write = pwriteSlice
+	}
+	return f.withDescriptor(name, "write", unix.O_WRONLY|unix.O_CREAT, transferAll(write, offset, data))
+}
+
+// pwriteSlice writes the first slice of data, and waits until the disk has taken it. That does not make it durable.
+func pwriteSlice(fd int, data []byte, offset int64) (int, error) {
+	n, err := unix.Pwrite(fd, data[:min(len(data), writeSlice)], offset)
+	if err != nil {
+		return n, err
+	}
+	return n, writeOut(fd, offset, int64(n))
 }
 
 func (f Folder) Sync(name string) error {

@@ -10,6 +10,8 @@ func syncData(fd int) error {
 
 func syncFolder(fd int) error { return syncData(fd) }
 
+func writeOut(int, int64, int64) error { return nil }
+
 func disableReadAhead(int) {}
 
 // allocate gives a file that many bytes of the disk, without writing them.

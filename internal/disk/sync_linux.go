@@ -7,6 +7,15 @@ func syncData(fd int) error { return unix.Fdatasync(fd) }
 
 func syncFolder(fd int) error { return unix.Fsync(fd) }
 
+// writeOut must report a failure, since a later sync of the file might not. Some sandboxes lack the call.
+func writeOut(fd int, offset, size int64) error {
+	err := unix.SyncFileRange(fd, offset, size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if err == unix.ENOSYS || err == unix.EPERM {
+		return nil
+	}
+	return err
+}
+
 // disableReadAhead only gives advice, so a failure does not matter.
 func disableReadAhead(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) }
 
