@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -173,6 +176,36 @@ func TestOnlyADeclaredProxysRefusalsAreExcusedByATapsTotals(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A long probe needs only one refusal in the tap's totals. Here the tap has none, and the proxy keeps long prompts from it.
+func TestADeclaredProxyCannotRefuseLongProbesWhileItsTapRefusesNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		line := func(prompt string) string { return `{"body":` + bubble.Request(prompt, 1, false) + "}\n" }
+		templates := filepath.Join(t.TempDir(), "probes")
+		if err := os.WriteFile(templates, []byte(line("Hello")+strings.Repeat(line(strings.Repeat("a", 80<<10)), 3)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		c := bubble.Start(t, "--https", "--vaults=3", "--epoch=10s", "--samples=2", "--policy=probe=500ms",
+			"--policy=gap_budget=5s", "--node-flag=checker=--probes="+templates)
+		chain, _ := c.Certificate()
+		c.RestartWith("tap-0", "--proxy-cert="+chain)
+		waitCoverage(t, c, standing.Holds, "")
+		c.Redirect(behindFront, strings.TrimPrefix(c.Node("tap-0").Public, "https://"))
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: behindFront})
+		proxy.Transport = &http.Transport{DisableKeepAlives: true, DialContext: rpc.DialFunc(c.Machine("front"))}
+		putInFront(t, c, func(w http.ResponseWriter, r *http.Request) {
+			if r.ContentLength <= wire.SmallBody {
+				proxy.ServeHTTP(w, r)
+				return
+			}
+			io.Copy(io.Discard, r.Body)
+			w.WriteHeader(http.StatusTooManyRequests)
+		})
+		defer c.StartLoad(bubble.Load{Rate: 5})()
+		c.Restart("checker") // which drops their connections to the tap
+		waitCoverage(t, c, standing.Unconfirmed, "Probes failed")
+	})
 }
 
 // A checker learns only ten seconds after its start which keys are a proxy's. Here the tap itself refuses every probe.
