@@ -18,3 +18,4 @@
 **Cost.** Unsaved notes lie in the tab's session storage until it closes, or the inspector signs out.
 
 **Test.** `TestAFormKeepsWhatWasEnteredThroughTheBackButton` and `TestTypedTextOutlastsARestartAndAColleaguesClosure`, in `test/console`.
+Both failed without `drafts.js` and `autocomplete="off"`.

@@ -22,3 +22,4 @@ This is true of any period. But every reader must then have the earlier epochs, 
 At first only the console and the register had them, and `standing --last 30d` called unsure what they called sure. A reading or a dossier of such a period now begins with its month, which at most doubles it. An exporter that leaves those epochs out only loses the sure bound.
 
 **Test.** `TestOnlyAStartThatWasFixedInAdvanceGivesASureBound`, in `internal/office/console`, and `TestTheCommandsGiveNoSureBoundForAChosenStart`, in `test/standing`. `TestEveryReaderIsAsSureOfTheLastThirtyDays` compares two readers.
+The first two failed with every start taken for a fixed one.

@@ -13,3 +13,4 @@ It still has tags, since a vote without any would tell the office that its sampl
 A mark in the vote that excuses it from the comparison would have let us delete that code. But two votes by one checker are compared with no seal at hand, so a lazy checker could have used the mark in any epoch.
 
 **Test.** `TestACountIsReplayedBehindARouterThatGivesNoTokens`, on llama.cpp, and `TestACountIsReplayedThoughAProxyDropsItsTokens`.
+With a count's trace asking for its tokens again, the second failed.

@@ -9,3 +9,4 @@
 **Fix.** A reader of part of the record says that there are such violations, and that it has not counted them.
 
 **Test.** `TestAReportOfPartOfTheRecordDoesNotCountTheViolationsOutsideIt`, in `internal/office/console`.
+It failed without the fix.

@@ -29,3 +29,4 @@ A prefill is refused unless the profile's engine continues it. A client's own se
 A streamed search call has no events of its own for its pieces, and each piece needs one. So it gets `keepalive`, which OpenAI's library for JavaScript knows, though the published schema does not. We first sent empty deltas of a custom tool, on which that library failed. The one for Python asserts that a function's deltas are for a function.
 
 **Test.** `TestAToolMayBeOfferedButARequestThatDependsOnItIsRefused`, `TestAPrefillIsRefusedUnlessTheEngineContinuesIt` and `TestAClientsSearchGivesTheModelTheToolsThatItFinds`.
+The first two failed without the refusals.

@@ -13,4 +13,5 @@ Two withdrawals among four replicas would leave no majority to certify the amend
 **What no design removes.** No party can put a new key in alone, since it could put in its own. A verifier with no network cannot know of a withdrawal, so the key's signatures still count as one liar's. A thief can withdraw the key too, and so take an honest node down until both parties sign.
 
 **Test.** `TestAStolenKeyCanBeWithdrawnThoughBothPartiesRefuse` and `TestWithdrawalsLeaveAMajorityThatCanReplaceTheKeys`, in `test/restarts`.
+With a withdrawn key left connected, the first failed.
 The test that was expected to fail asked that an amendment pass with a node's signature in place of the operator's, which no sound design allows. It is now `TestNoKeyIsReplacedThoughOnePartyRefuses`, and requires the opposite.

@@ -9,3 +9,4 @@
 **Fix.** [No opening has the numbers](../openings-without-text.md), so nothing needs hiding. New profiles lack the feature. Under a profile that has it, it applies only to the known answers and to what an earlier release committed. So nobody has to make a profile again.
 
 **Test.** `TestNumbersKeepEveryBitEvenUnderAProfileThatHidSome`. `TestEveryAPIGivesTheEnginesOwnAnswer` used to clear those bits in what it expected, and now wants every bit of llama.cpp's vector.
+With the bits cleared again, the first failed: 0.1 became 0.099998.

@@ -21,3 +21,4 @@
 **Cost.** An operator with an undeclared proxy is unconfirmed until it declares it. A proxy's stolen key can frame it, as a tap's can.
 
 **Test.** `TestALinkBehindAProxyPassesJustIfABypassThereWouldBeProved` and `TestALinkInTheClearDoesNotPass`, in `test/coverage`. The first replaces an expected failure that could never pass: it wanted a conviction under a key of which nobody had told the checker, which is a forger's case too. It also replaces an assertion of the bug itself, that coverage holds under another key.
+With a receipt counted under any key again, the first failed.

@@ -9,3 +9,4 @@
 **Fix.** The page offers the file, and stops asking. The list is outside the form, and the focus follows its epoch or is dropped.
 
 **Test.** `TestADownloadThatFailedIsNotRepeatedForEver` and `TestAListOfReservesStaysCurrentWhileItHasTheFocus`, in `test/console`.
+The first failed without the fix, with six downloads.

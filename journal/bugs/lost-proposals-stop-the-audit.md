@@ -12,3 +12,4 @@ That applies only to cosignatures from before the upgrade. Applied to all, it wo
 A liar that has hidden the certificate can then have two for the slot. That needs the lost files as well, and so is a liar with a second fault. Making the value again was no option: a batch of reveals has a tap's signatures on random ciphertext.
 
 **Test.** `TestASlotIsFinishedThoughFormat3sProposalsAreLost` showed the bug. It now restarts the replicas on stores without bookmarks, as an upgrade does. `TestNoCosignatureIsTakenBackWhileOneReplicaHasItsValue` guards the other side.
+The first failed again with no cosignature taken back.

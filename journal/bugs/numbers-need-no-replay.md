@@ -13,4 +13,5 @@
 **What remains.** A count, or one or two scores, can be guessed against their hash. That is among the limits.
 
 **Test.** `TestTheTraceOfHalfPrecisionNumbersNeedsAReplay`, `TestAnOpeningShowsACheckerNoneOfTheAnswersText`, `TestOnlyAWholeMatchHasATrace` and `TestAPrefixOfEmbeddingsHasATrace`.
+The first failed with the text left out of the trace.
 The first was an expected failure, in which the lazy checker copied the numbers from the answer. It now copies whatever the opening has, and tries vectors and both kinds of profile too.

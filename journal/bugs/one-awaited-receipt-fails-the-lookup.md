@@ -11,3 +11,4 @@
 At first the browser's page, the JavaScript package and Go's `Prove` did not ask for it, and gave an error of the office's in its place. All three now give the status.
 
 **Test.** `TestARecordThatRestoredReplicasAwaitHoldsUpNoOtherLookup` and `TestAnAwaitedReceiptHasAStatusOfItsOwn`.
+The first failed with `?partial` ignored.

@@ -13,3 +13,4 @@ An untried fix could still convict an honest operator, since the self-test has p
 **Cost.** AMX is not used, and the self-test takes about 90 more steps.
 
 **Test.** `test_amx_is_switched_off_and_other_processors_are_left_alone`, `test_it_does_not_start_on_amx_unless_it_is_being_tried`, `test_the_environment_cannot_switch_amx_on_again` and `test_the_self_test_finds_a_kernel_that_changes_few_rows`, in `test_plugin.py`.
+The second failed without the refusal.

@@ -20,3 +20,4 @@ The first two attempts guessed that the replica that lags must be slowed. But a 
 **Cost.** In the test, replicas saved 16,800 to 18,900 votes where they had saved 18,400 to 21,100, repeats included.
 
 **Test.** The same one, made stricter. It now runs for 24 s from the first vote, and not for 12 s from the start. It also fails if the votes did not keep the replicas busy.
+Without the fix it failed in two runs of nine, with answers of 5.0 and 7.3 s.

@@ -13,3 +13,4 @@
 **Why a proxy stays a limit.** A tap could sign each refusal. But the proxy could pass any probe on to a tap that the operator floods, and get a true one. That costs a signature in the tap's cheapest path, and leaves the cheat the same work.
 
 **Test.** `TestLongProbesDoNotFailWhileTheReplicasLackRoom`, in `test/replicas`, and `TestOnlyADeclaredProxysRefusalsAreExcusedByATapsTotals` and `TestATapThatOnlyRefusesProvesNoCoverage`, in `test/coverage`.
+The first two failed with every refusal judged by the totals again. In `TestADeclaredProxyCannotRefuseLongProbesWhileItsTapRefusesNothing` a cheat claims the excuse for long probes. It failed with that excuse given for nothing.

@@ -16,3 +16,4 @@
 **Cost.** A thief and a liar can still use the quota of that one seal, as they could of the seals before.
 
 **Test.** `TestALiarCannotOpenAReserveWithAReplacedKey`, `TestAReplacedKeysOrdersDoNotCrowdOutTheOffices` and `TestReplacingTheOfficesKeyLosesNoConfirmedOrder`. The second used to require that the old key's order be sealed beside the new key's, and now requires that it is not.
+The first failed with a replaced key's orders allowed.

@@ -9,3 +9,4 @@
 **Fix.** Under a replaced key, replicas copy a notice, and checkers believe one, only from two replicas.
 
 **Test.** `TestALiarCannotGiveTheCheckersARosterUnderAReplacedKey`. `TestEveryKindOfStatementSaysWhoSignsItAndWithWhichKey` fails for any other such fact.
+The first failed with one holder taken for enough.

@@ -18,3 +18,4 @@
 **What no design removes.** The old key can still sign for evidence that was gathered before a site heard of the edition. That is the same file as a true dossier of that time, and `verify` says that its key has since been replaced. A snapshot has no testimony and no verdict, so `verify` only names its key as replaced.
 
 **Test.** `TestADossierFailsIfItsKeyHadBeenReplaced` and `TestADossierSaysWhenItsKeyHasBeenReplaced`, in `test/sites`.
+The first failed without the check of the testimonies.

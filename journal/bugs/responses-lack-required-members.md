@@ -13,3 +13,4 @@ Receipts bind bytes, and legacy receipts have their own encoder, so no saved rec
 **Cost.** About 280 bytes in each response object, of which a stream has three, and 200 in a message.
 
 **Test.** `TestAResponseHasEveryRequiredMember` and `TestAMessageHasEveryRequiredMember`.
+Each failed with one member taken out again.

@@ -13,3 +13,4 @@
 **Cost.** A client's clock must be right to half an hour. A thief has ten minutes, or an hour if the console does not help.
 
 **Test.** `TestAConsoleCannotHideThatAKeyWasReplaced` and `TestANewAnswerPassesOnlyWithTwoRecentLeasesOfItsKey`, for all three packages, and `TestAStolenKeysAnswersFailWithinAnHourWithNoConsole`, in `test/restarts`.
+The first two failed when Go's package ignored the leases' dates.

@@ -11,3 +11,4 @@
 **Cost.** A trainer that keeps requests open is only unconfirmed within that share. An imitated accelerator serves at most 125 reference requests a second, and not 360.
 
 **Test.** `TestSeededClientsTakeNoHonestSiteOverBudgetAndHideNoTrainingBeyondTheEnginesShare`, in `test/cheats`, and `TestNothingThatAnOperatorSendsItselfHidesTrainingBeyondTheEnginesShare`, in `standing`.
+Both failed with the share left out of the account, and the honest site was `over-budget`.

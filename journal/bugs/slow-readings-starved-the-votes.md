@@ -20,3 +20,4 @@ With the fix, that test passed at a fifth of its load, on three shared cores, in
 **A wrong guess.** With 150 ms for each call, the old code nearly kept up, and the test showed nothing.
 
 **Test.** `TestSlowReadingsDoNotStarveTheVotes`.
+It failed without the fix, with 193 of 574 judged.

@@ -14,3 +14,4 @@ We also thought of serving them with the remedy, and having the replayer try bot
 **Cost.** A default check generates about 95,000 more tokens, which by our estimate triples it. Under a profile of `vllm/3` or earlier for GPUs, clients cannot use `top_p` alone until it is declared again. `engine check --accord` says so.
 
 **Test.** `TestTopPReplaysOnAQuietVLLMAsABusyOneServedIt`, `TestAnEarlierProfileServesNothingThatDependsOnTheBatch`, `TestTopPIsRefusedWhereAnHonestAnswerMightNotReplay`, `TestAVLLMThatDiffersInOneWayThatShortKnownAnswersMissIsNotUsed`, `TestSGLangsSettingsForExpertsAndFloatsAreComparedToo` and `TestAClimbFindsFaultsThatBeginAtAThreshold`.
+The first failed without the added `top_k`, and the last without the climb.
