@@ -18,11 +18,14 @@ import (
 // of the memory of a tap whose streams are slow, so a tap's follows the rate at which it allocates.
 
 const (
-
 	// A frugal node aims to collect once in collectEvery, but keeps its headroom between half of the memory in use,
 	// and all of it plus maxExtraHeadroom bytes. Other nodes always have the upper limit.
 	collectEvery     = time.Second
 	maxExtraHeadroom = 48 << 20
+
+	// A collection delays every request that it overlaps, so a busy node should collect only every few seconds. It gets
+	// perObject bytes for each object beyond busyObjects that it allocates in a second. Large bodies are few objects, and so get none.
+	busyObjects, perObject, maxBusyHeadroom = 64_000, 1500, 512 << 20
 
 	// The collector never lets the headroom fall below what it would be with this many bytes in use.
 	minHeap = 4 << 20
@@ -33,17 +36,15 @@ func adjustHeadroom(ctx context.Context, frugal bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	var allocated, rate float64
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:objects"}}
+	var bytes, objects growth
 	for current, running := 100, true; running; running = sleep.Beat(ctx, sleep.Tick) {
 		metrics.Read(samples)
-		total, inUse := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
-		rate += ((total-allocated)/sleep.Tick.Seconds() - rate) / 4 // a moving average over about a second
-		allocated = total
-		next := gcPercent(math.Inf(1), inUse)
-		if frugal {
-			next = gcPercent(rate, inUse)
+		rate := bytes.next(samples[0].Value.Uint64())
+		if !frugal {
+			rate = math.Inf(1)
 		}
+		next := gcPercent(rate, objects.next(samples[3].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64()))
 		// A change stops the world for a moment, so a small one is not worth making.
 		if 4*next > 5*current || 5*next < 4*current {
 			debug.SetGCPercent(next)
@@ -52,9 +53,17 @@ func adjustHeadroom(ctx context.Context, frugal bool) {
 	}
 }
 
-// gcPercent returns the GOGC for a node that allocates rate bytes a second, and has inUse bytes of heap and stacks.
-func gcPercent(rate, inUse float64) int {
+// A growth is a moving average, over about a second, of how fast a total rises.
+type growth struct{ total, rate float64 }
+
+func (g *growth) next(total uint64) (rate float64) {
+	g.total, g.rate = float64(total), g.rate+((float64(total)-g.total)/sleep.Tick.Seconds()-g.rate)/4
+	return g.rate
+}
+
+// gcPercent returns the GOGC for a node that allocates rate bytes and so many objects a second, and has inUse bytes of heap and stacks.
+func gcPercent(rate, objects, inUse float64) int {
 	inUse = max(inUse, minHeap)
 	headroom := min(max(rate*collectEvery.Seconds(), inUse/2), inUse+maxExtraHeadroom)
-	return int(100 * headroom / inUse)
+	return int(100 * max(headroom, min((objects-busyObjects)*perObject, maxBusyHeadroom)) / inUse)
 }
