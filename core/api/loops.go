@@ -13,9 +13,9 @@ import (
 // This file has the loops that serve every connection. A connection has no goroutine. When it has something to read or to
 // write, it joins a queue, and a loop gives it a turn, in which all that follows is done at once.
 //
-// Go's scheduler has no priorities, and looks at the network only when a thread has nothing to run. So a loop that reads
-// stops after each slice, and waits through Go's poller. However many clients have work, a message from a replica then waits
-// for one slice and one turn. See journal/client-loops.md.
+// Go's scheduler has no priorities, and looks at the network only when a thread has nothing to run. So unless threads are spare,
+// a loop that reads stops after each slice, and waits through Go's poller. However many clients have work, a message from a
+// replica then waits for one slice and one turn. See journal/client-loops.md.
 
 const (
 	// slice is the longest that a loop reads without a break. While requests keep coming, it is also how often the
@@ -24,6 +24,8 @@ const (
 
 	// Even the shortest break lets all else run that has become ready, also by a message from the network.
 	shortestBreak = slice / 50
+	// spareThreads is one for the collector, one for a sync, and one that is left to look at the network.
+	spareThreads = 3
 
 	// A turn of reading takes no further request once it has lasted longestTurn.
 	longestTurn = slice / 4
@@ -60,7 +62,7 @@ func (w *scratch) finish() {
 }
 
 // A crew is the loops that give one kind of turn. They start on demand and end when no connection is waiting, and another
-// joins whenever each has over a slice of work ahead. Its two queues get equal time. The zero value is a crew of writers.
+// joins whenever each has over two slices of work ahead. Its two queues get equal time. The zero value is a crew of writers.
 type crew struct {
 	reads bool
 
@@ -108,9 +110,17 @@ func (k *crew) run() {
 	w := scratches.Get().(*scratch)
 	defer scratches.Put(w)
 	for k.work(w) {
-		if k.reads {
-			sleep.Precisely(shortestBreak)
-		}
+		k.takeBreak()
+	}
+}
+
+// takeBreak ends a slice of reading. A break would only slow the loop while the readers leave spareThreads.
+func (k *crew) takeBreak() {
+	k.mu.Lock()
+	due := k.reads && runtime.GOMAXPROCS(0)-max(k.running, 1) < spareThreads
+	k.mu.Unlock()
+	if due {
+		sleep.Precisely(shortestBreak)
 	}
 }
 
@@ -149,7 +159,7 @@ func (k *crew) account(lead, usual time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.ahead += lead
-	if usual*time.Duration(k.len()-1) > slice*time.Duration(k.running) && k.running < maxLoops() {
+	if usual*time.Duration(k.len()-1) > 2*slice*time.Duration(k.running) && k.running < maxLoops() {
 		k.running++
 		go k.run()
 	}
@@ -249,7 +259,7 @@ func (s *server) poll() {
 		}
 		switch rest := slice - time.Since(now); {
 		case reading || busy && rest < shortestBreak:
-			sleep.Precisely(shortestBreak)
+			s.readers.takeBreak()
 		case busy && !w.uploading: // An upload stops when the kernel's buffer is full.
 			sleep.Precisely(rest)
 		case s.poller.Wait():
