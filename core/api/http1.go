@@ -280,10 +280,8 @@ func (c *http1Conn) send() {
 		return
 	}
 	c.socket.noteRefusal(out.refusal)
-	if !st.begun || out.last {
-		st.closing = st.closing || c.socket.stranded()
-	}
 	first := !st.begun
+	st.closing = st.closing || first && c.socket.stranded() // Only a head can announce that.
 	st.begun, st.deadline, c.last = true, time.Time{}, out.last
 	if len(out.body) > largestStep {
 		c.sendAside(st, out, first)
@@ -328,10 +326,12 @@ func (c *http1Conn) streams() iter.Seq[*stream] {
 	return func(yield func(*stream) bool) { _ = c.stream != nil && yield(c.stream) }
 }
 
-// dismiss closes the connection unless a request or a response is on its way.
+// dismiss refuses an idle connection's next request in advance, and ends its own side. A client that sees that takes another
+// connection. One whose request crosses it reads the refusal, and the request is discarded.
 func (c *http1Conn) dismiss() {
 	if c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.hasUnread() && !c.socket.isBehind(0) {
-		c.close()
+		c.stream = &stream{conn: c.conn, head: head{form: form{closing: true, signature: c.socket.signature}}}
+		c.stream.answer(nil, openai.ErrUnavailable)
 	}
 }
 

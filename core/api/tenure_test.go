@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -140,12 +142,39 @@ func TestAClientOfAServerThatCannotServeConnectsAgainForItsNextRequest(t *testin
 		if c.dials.Load() != 2 {
 			c.t.Error("an idle connection stayed open")
 		}
-		time.Sleep(time.Millisecond)
+		time.Sleep(sleep.Tick + time.Millisecond)
 		c.ask(http.StatusServiceUnavailable)
 		if c.dials.Load() != 3 {
 			c.t.Error("a connection stayed open after its answer")
 		}
 	})
+}
+
+// The client never looks at its connection while that is idle.
+func TestARequestThatCrossesTheClosingOfItsConnectionIsRefused(t *testing.T) {
+	for name, idle := range map[string]time.Duration{"after an answer": 0, "while idle": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			withTenant(t, func(c *tenant) {
+				conn, err := c.dial()
+				if err != nil {
+					c.t.Fatal(err)
+				}
+				defer conn.Close()
+				time.AfterFunc(time.Second/2, func() { c.failing.Store(true) })
+				responses := bufio.NewReader(conn)
+				for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+					request, _ := http.NewRequest(http.MethodPost, c.url+path, strings.NewReader(streamed))
+					_ = request.Write(conn)
+					response, err := http.ReadResponse(responses, request)
+					if err != nil || response.StatusCode != want || response.Close != (want != http.StatusOK) {
+						c.t.Fatalf("got %v and %v; want %d", response, err, want)
+					}
+					_, _ = io.Copy(io.Discard, response.Body)
+					time.Sleep(idle)
+				}
+			})
+		})
+	}
 }
 
 func TestHealthFailsWhileTheBackendCannotServe(t *testing.T) {
