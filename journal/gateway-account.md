@@ -105,6 +105,44 @@ It was one step before: that link's receiving goroutine also compressed its prom
 
 On the busiest link of `distance`, encoding takes 0.5 ms at the median and 3.3 at p99, and retaining 5.4 and 12. The tail there follows the tap's queue, and the stalls of the link's own host.
 
+## The last milliseconds
+
+Separate trials could not tell small changes apart, since the host's noise is larger. So within runs of 32 to 35 s at 40,000 a second, each change was switched on or off at random every half second. A regression over those slots also allowed for stolen time, the rate and its bursts.
+Each row is a change by itself, on the same kind of machine. The p99 is that of a slot. Its standard error is 0.5 to 1 ms, the median's 0.1 to 0.2, and that of the cores 0.05 to 0.07. So few rows are certain alone.
+
+| | Median, ms | p99 | Cores | Kept |
+|---|---|---|---|---|
+| A flush waits 2 ms for its slowest link, and not 1 | -0.45 | -1.9 | -0.09 | |
+| 4 ms, and not 2 | -0.24 | -0.6 | -0.09 | Yes |
+| The two gateways flush half a round apart: two measurements | -0.48, -0.47 | -1.4, -0.4 | +0.04, +0.28 | Only under a heavy load with near vaults, since it doubles their syncs |
+| A request takes its connection's lock once, and not three times (timed with once for a batch) | -0.15 | -1.1 | -0.16 | Yes |
+| Prompts are compressed 140 KiB at a time, and not 48 | +0.03 | -0.6 | -0.20 | With 128 |
+| 20 KiB at a time | -0.11 | -0.3 | +0.05 | |
+| Zeros are written ahead of writes of up to 256 KiB, and not 64 | -0.14 | -0.7 | -0.02 | With 128 |
+| No zeros | +0.29 | +1.3 | -0.01 | |
+| 2 MiB of zeros at a time | -0.13 | -0.3 | -0.08 | |
+| No small files in a young vault | +0.21 | -0.3 | -0.02 | |
+| The heaviest link is encoded first, on the loop's thread | +0.19 | +1.4 | +0.01 | |
+| Three goroutines send to the vaults: two measurements | -0.28, -0.14 | 0, -0.2 | 0, -0.10 | |
+| A flush does not wait for other links | -0.27 | +0.8 | +0.31 | |
+| A vault does not wait for the other gateway | 0 | +0.7 | 0 | |
+
+**A wrong guess.** We suspected the busiest link's receiving goroutine. It is busy for 28 µs of the 92 between its requests, and 15 of those compress.
+We also meant to reuse a request's memory, since [collections](tap-costs.md) were much of the tail. But a third of it is the prompt, which the engine, the writer and the compressor hold for different times. Shards and frames are only a quarter, so more headroom was the better lever.
+
+With those changes, in the three calm runs of four:
+
+| From the flush, ms | The median frame | The 99th percentile |
+|---|---|---|
+| Until its goroutine runs | 0.2 | 0.4 |
+| Encoding | 0.6 | 0.9 to 1.1 |
+| Waiting for the other links | 0.3 | 0.8 to 1.1 |
+| Nine messages | 0.4 to 0.5 | 0.8 to 1.0 |
+| Until the eighth vault has answered | 1.8 to 2.0 | 4.6 to 5.4 |
+| **All** | **3.4 to 3.6** | **7.7 to 8.7** |
+
+A write in place is synced in 0.7 to 0.8 ms, and 2.8 to 3.0 at p99. One that adds zeros takes 2.2, and 6 to 7. Every frame waits for the eighth of nine, so the disk's tail is now the largest part. Pruning and the request log's writeback share that disk.
+
 ## Under faults, and agents
 
 All but the last row are of `tapseal bench --distance --interrupt`. The first run of a fault was on a host that withheld 0.3 to 0.4 cores.

@@ -52,7 +52,7 @@ func (t *Tail) Append(b []byte) error {
 // writeAhead adds zeros for some dozens of writes like the last, so a quiet log has few. If that fails, syncs are only
 // slower. Large writes get none: they are bound by the disk's bandwidth, which zeros would halve.
 func (t *Tail) writeAhead(written int64) {
-	if t.Exact || written >= MostAhead/8 {
+	if t.Exact || written >= MostAhead/4 {
 		return
 	}
 	ahead := min(MostAhead, max(t.End/2, Block), max(t.End/16, 64*written, Block))

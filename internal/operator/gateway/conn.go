@@ -57,9 +57,9 @@ type conn struct {
 
 // An exchange is the gateway's state for one exchange that has not had its last piece.
 type exchange struct {
-	pieceIndex int    // where its piece is in conn.next; stale unless the piece there has this exchange's number
-	cancel     func() // nil until the engine has started the exchange
-	cancelled  bool
+	pieceIndex int                    // where its piece is in conn.next; stale unless the piece there has this exchange's number
+	cancel     atomic.Pointer[func()] // nil until the engine has started the exchange; called with conn.mu held
+	cancelled  atomic.Bool
 	whole      bool // all of its request has arrived
 	ended      bool // it has had its last piece
 	isSeed     bool // nobody is waiting for its answer
@@ -76,9 +76,9 @@ type exchange struct {
 
 // stop cancels the exchange, either now or as soon as the engine has started it. The caller holds conn.mu.
 func (e *exchange) stop() {
-	e.cancelled = true
-	if e.cancel != nil {
-		e.cancel()
+	e.cancelled.Store(true)
+	if cancel := e.cancel.Load(); cancel != nil {
+		(*cancel)()
 	}
 }
 
@@ -142,10 +142,10 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 			c.add(e, p)
 		}
 	})
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e.cancel = cancel
-	if e.cancelled {
+	e.cancel.Store(&cancel)
+	if e.cancelled.Load() { // Otherwise stop will find it.
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		cancel()
 	}
 }
@@ -181,7 +181,7 @@ func (c *conn) endAll() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for number, e := range c.open {
-		if e.cancel == nil || e.isSeed {
+		if e.cancel.Load() == nil || e.isSeed {
 			continue
 		}
 		e.stop()

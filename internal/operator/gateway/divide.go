@@ -108,7 +108,7 @@ func (c *conn) addWaiting(e *exchange) {
 // The caller holds c.mu.
 func (c *conn) addNext(e *exchange, pieces []link.Piece) []link.Piece {
 	switch number := pieces[0].Exchange; {
-	case e.cancelled || e.ended:
+	case e.cancelled.Load() || e.ended:
 		c.addLocked(e, &link.Piece{Exchange: number, Finish: wire.Cancelled})
 		return nil
 	case c.pieceOf(number, e) != nil:

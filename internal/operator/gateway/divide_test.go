@@ -55,7 +55,8 @@ func TestADividedAnswerEndsValidlyWhileAPieceWaitsForItsFlush(t *testing.T) {
 		"the vaults are full": (*conn).endAll,
 	} {
 		for flushed := range 2 {
-			c, e := newConn(&gateway{self: new(node.Self)}, nil, nil), &exchange{cancel: func() {}, divided: true}
+			c, e := newConn(&gateway{self: new(node.Self)}, nil, nil), &exchange{divided: true}
+			e.cancel.Store(new(func() {}))
 			c.open[1] = e
 			whole := link.Piece{Exchange: 1, Profile: wire.Hash{1}, Text: bytes.Repeat(note, 500), Finish: wire.Stop}
 			validator := link.NewValidator(&link.Request{MaxTokens: 1 << 15, Prompt: []byte(link.TaskStart)}, 0)

@@ -81,16 +81,17 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 			return errors.New("the tap repeated an exchange number")
 		}
 		c.last = x.Number
-		c.admit(x)
-		if !c.arriving.Awaits(x) {
-			c.retain(ctx, x)
+		whole := !c.arriving.Awaits(x)
+		e := c.admit(x, whole)
+		if whole && e != nil {
+			c.retain(ctx, x, e)
 		}
 	}
 	whole, err := c.arriving.Add(msg.Slice)
 	if err != nil {
 		return err
 	} else if whole != nil {
-		c.retain(ctx, whole)
+		c.complete(ctx, whole)
 	}
 	for _, number := range batch.Cancel {
 		c.cancel(number)
@@ -109,21 +110,28 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 	return nil
 }
 
-// admit opens an exchange. Its prompt may still be on its way.
-func (c *conn) admit(x *link.Exchange) {
+// admit opens an exchange, unless the connection is closed. If it is not whole, its prompt is still on its way.
+//
+// The engine's threads keep c.mu busy, so a usual request takes it only here.
+func (c *conn) admit(x *link.Exchange, whole bool) *exchange {
+	e := &exchange{isSeed: x.Idle(), whole: whole}
+	if whole {
+		e.perMetadata = c.paceOf(x)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
-		return
+		return nil
 	}
-	c.open[x.Number] = &exchange{isSeed: x.Idle()}
+	c.open[x.Number] = e
 	if !x.Idle() {
 		c.running.Add(1)
 	}
+	return e
 }
 
-// retain begins to retain a whole request, and starts it.
-func (c *conn) retain(ctx context.Context, x *link.Exchange) {
+// complete goes on with an exchange whose prompt has now arrived.
+func (c *conn) complete(ctx context.Context, x *link.Exchange) {
 	c.mu.Lock()
 	e := c.open[x.Number]
 	if c.closed {
@@ -132,7 +140,11 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 	}
 	e.whole, e.perMetadata = true, c.paceOf(x)
 	c.mu.Unlock()
+	c.retain(ctx, x, e)
+}
 
+// retain begins to retain a whole request, and starts it.
+func (c *conn) retain(ctx context.Context, x *link.Exchange, e *exchange) {
 	if c.writer.Doubts(x) {
 		c.startUnretained(x, e)
 		return

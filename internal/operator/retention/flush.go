@@ -23,8 +23,8 @@ type flushing struct {
 	largeSent  atomic.Pointer[time.Time] // when flushLarge last sent shards
 }
 
-// gatherTime is about the longest that a busy link's frame takes to encode. If its shards miss the others', they wait for a whole sync.
-const gatherTime = 2 * time.Millisecond
+// gatherTime is about the longest that a busy link's frame takes to encode, in a burst. If its shards miss the others', they wait for a whole sync.
+const gatherTime = 4 * time.Millisecond
 
 // Gather notes that some frames are about to be encoded, and returns the function to call when their shards are queued.
 //

@@ -16,7 +16,7 @@ import (
 
 // compressSize is how many bytes of requests gather before a busy gateway compresses them. Each time, it finds nothing of
 // the encoder in the processor's caches.
-const compressSize = 48 << 10
+const compressSize = 128 << 10
 
 // A requestSegment is a [segment] of ordinary requests. Writer.requestsMu guards it.
 type requestSegment struct {
