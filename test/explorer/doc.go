@@ -12,7 +12,7 @@
 // liar_test.go has runs of another kind, for P9: there is no fault, but one replica lies in its messages.
 // In those of successor_test.go, the hosts switch to a successor accord.
 // Those of streams_test.go add outside engines that die, and drains of the default length. restores_test.go, leases_test.go,
-// room_test.go and late_test.go each put one mechanism under strain during the storm.
+// room_test.go, bodies_test.go and late_test.go each put one mechanism under strain during the storm.
 //
 // Read explorer_test.go first. faults_test.go, vaults_test.go and admin_test.go have the actions, and watch_test.go the checks.
 package explorer
