@@ -23,7 +23,10 @@ Its opening is one message from a vault to a tap, on to the replicas, and to eac
 **An amendment can only raise it.** An exchange outlives epochs, and a follow-up opens text long afterwards. With a limit that never falls, the latest terms bound every opening, and nobody has to know under which an exchange was admitted. Taps admit by the terms in force.
 The ceiling is 64 MiB, where an opening is still one message of under 96.
 
-**The cost.** A lying replica can hold a checker's call for three minutes, and not two. Earlier releases refuse such an accord, so `accord assemble` and `propose` say who must upgrade.
+**The cost.** A lying replica can hold a checker's call for three minutes, and not two. Earlier releases refuse a raised limit, so `accord propose` says who must upgrade.
+
+The last release's Go package also refused every new accord, for a limit that no client uses. To keep 8 MiB as the default would end Codex threads, and that package refuses an optional key that it does not know.
+So the default is encoded as 1, a size that no request has. That costs one special case in the format, and users need not upgrade.
 
 ## Memory
 

@@ -42,7 +42,21 @@ The model is known only once the request has been parsed, so a request that lose
 No history is replaced unless the summary ended properly and has text. Codex fails that turn otherwise, and keeps its thread.
 The event follows from a stream's admission and its client, so the operator gains no choice. Claude Code counts comments, and waited 400 s.
 
-**What remains.** A picture that the engine itself rejects still ends a Codex thread. After a restart, Claude Code leaves a PDF out without telling its model again.
+## What outlived the first fixes
+
+**A picture that the engine itself rejects** still ended a Codex thread, since `/compact` sent it too.
+
+| Option | Against |
+|---|---|
+| The tap tries again without the pictures | Every later turn would fail first, and the operator could choose which requests lose theirs |
+| Leave out a picture that no answer follows | An interrupted turn looks the same, and would lose its picture |
+| Say that the context is full | It is not, and Codex would drop all the history before the picture |
+| **No model sees a picture in a compaction, and the refusal says to type `/compact`** | Chosen. A summary then rests on what the model had said of its pictures |
+
+That mended three of four real runs. With only a base URL, Codex keeps its user's own pictures ahead of the summary, so those are left out too.
+
+**After a restart, Claude Code left a refused PDF out,** and its model read only "PDF file read". We took that for the client's own doing. But behind a proxy that accepted the PDF, it kept it across the restart.
+So a PDF that its tool has read is no longer refused. The model reads a sentence in its place, in every turn. One that its user attaches is still refused, so that the user hears of it. For a refused picture, its own note does survive a restart.
 
 ## Node and HTTP/2
 
@@ -55,7 +69,11 @@ Node 26's `fetch` offers HTTP/2, and does worse there than over HTTP/1.1.
 
 The second row is one run each of `TestNodeLosesNoRequestWhileTapsRestartInTurn`. Node could not send that request's headers, probably since GOAWAY had just arrived, and `fetch` never sends a body twice.
 
-We expected HTTP/1.1 to mend the first row too. A real run with Node 26.15 still gave up at 300 s: its parser no longer restarts the timer at an interim response, and only a final status does. That status would have to go before the receipt exists, so no design of the tap's mends it.
+We expected HTTP/1.1 to mend the first row too. A real run with Node 26.15 still gave up at 300 s: its parser no longer restarts the timer at an interim response, and only a final status does. A status of 200 would have to go before the receipt exists.
+
+One final status remains: a redirect to the answer that is still being made. Against a small server, Node 26.15.1 followed a 303 at 160 s, and had its answer at 320, where interim responses failed at 301.
+But it came back on a new connection, so behind a balancer it would reach any tap, and taps share nothing. Our own packages refuse a redirect, which a bypass could use. We did not build it.
+So this stays open for that Node. It gets its own timeout's error, as it would from an engine with no tap.
 
 Node lists HTTP/1.1 first in its handshake, and TLS servers usually go by their own order.
 

@@ -326,12 +326,11 @@ func (c *http1Conn) streams() iter.Seq[*stream] {
 	return func(yield func(*stream) bool) { _ = c.stream != nil && yield(c.stream) }
 }
 
-// dismiss refuses an idle connection's next request in advance, and ends its own side. A client that sees that takes another
-// connection. One whose request crosses it reads the refusal, and the request is discarded.
+// dismiss closes the connection unless a request or a response is on its way. It sends no refusal in advance, since Java's
+// clients would keep the connection, and read that long afterwards as the answer to their next request.
 func (c *http1Conn) dismiss() {
 	if c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.hasUnread() && !c.socket.isBehind(0) {
-		c.stream = &stream{conn: c.conn, head: head{form: form{closing: true, signature: c.socket.signature}}}
-		c.stream.answer(nil, openai.ErrUnavailable)
+		c.close()
 	}
 }
 

@@ -48,7 +48,7 @@ func (s *socket) outstayed() bool {
 }
 
 // stranded reports whether the connection is from before the server began to fail. Its next request would be refused,
-// so it does not wait for one. Later connections do, since their clients have come back to it.
+// so it does not wait for one. Later connections do, since a request that crosses the closing gets no response.
 func (s *socket) stranded() bool {
 	since := s.server.failingSince.Load()
 	return since != nil && s.accepted.Before(*since)

@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -150,31 +151,52 @@ func TestAClientOfAServerThatCannotServeConnectsAgainForItsNextRequest(t *testin
 	})
 }
 
-// The client never looks at its connection while that is idle.
-func TestARequestThatCrossesTheClosingOfItsConnectionIsRefused(t *testing.T) {
-	for name, idle := range map[string]time.Duration{"after an answer": 0, "while idle": time.Second} {
-		t.Run(name, func(t *testing.T) {
-			withTenant(t, func(c *tenant) {
-				conn, err := c.dial()
-				if err != nil {
-					c.t.Fatal(err)
-				}
-				defer conn.Close()
-				time.AfterFunc(time.Second/2, func() { c.failing.Store(true) })
-				responses := bufio.NewReader(conn)
-				for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable} {
-					request, _ := http.NewRequest(http.MethodPost, c.url+path, strings.NewReader(streamed))
-					_ = request.Write(conn)
-					response, err := http.ReadResponse(responses, request)
-					if err != nil || response.StatusCode != want || response.Close != (want != http.StatusOK) {
-						c.t.Fatalf("got %v and %v; want %d", response, err, want)
-					}
-					_, _ = io.Copy(io.Discard, response.Body)
-					time.Sleep(idle)
-				}
-			})
-		})
+// crossTheClosing has an answer while the server begins to fail, and waits. It never looks at its connection meanwhile.
+func (c *tenant) crossTheClosing(idle time.Duration, recovers bool) (*http.Response, error) {
+	conn, err := c.dial()
+	if err != nil {
+		c.t.Fatal(err)
 	}
+	defer conn.Close()
+	time.AfterFunc(time.Second/2, func() { c.failing.Store(true) })
+	responses := bufio.NewReader(conn)
+	ask := func() (*http.Response, error) {
+		request, _ := http.NewRequest(http.MethodPost, c.url+path, strings.NewReader(streamed))
+		_ = request.Write(conn)
+		return http.ReadResponse(responses, request)
+	}
+	first, err := ask()
+	if err != nil || first.StatusCode != http.StatusOK || first.Close {
+		c.t.Fatalf("the first request got %v and %v", first, err)
+	}
+	_, _ = io.Copy(io.Discard, first.Body)
+	time.Sleep(idle)
+	c.failing.Store(!recovers)
+	return ask()
+}
+
+func TestAConnectionIsNotClosedStraightAfterAnAnswerThatDidNotSaySo(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		if response, err := c.crossTheClosing(0, false); err != nil || response.StatusCode != http.StatusServiceUnavailable || !response.Close {
+			c.t.Errorf("got %v and %v", response, err)
+		}
+	})
+}
+
+func TestARequestThatCrossesTheClosingOfAnIdleConnectionIsRefused(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		_, err := c.crossTheClosing(time.Second, false)
+		knownbug.Shows(c.t, err, "EOF")
+	})
+}
+
+// Java's clients drop an idle connection only at its end, and not if bytes wait on it.
+func TestNoRefusalWaitsOnAnIdleConnectionUntilTheServerHasRecovered(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		if response, err := c.crossTheClosing(time.Second, true); err == nil && response.StatusCode != http.StatusOK {
+			c.t.Errorf("a server that serves gave %s", response.Status)
+		}
+	})
 }
 
 func TestHealthFailsWhileTheBackendCannotServe(t *testing.T) {

@@ -316,6 +316,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Probes and coverage
 
+- [The bulletin told the operator what the probes had found](bulletin-follows-the-probes.md)
 - [A tap's totals excused a front's refusals, and not its own](refusals-judged-by-totals.md)
 - [A link passed under a key that could never have convicted it](link-passes-under-an-unconfirmed-key.md)
 - [An answer that began after its tap had stopped was excused if it broke off at once](answer-begun-in-a-gap-excused.md)
@@ -677,6 +678,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The tap's server: overload and drains
 
+- [A tap that had recovered still gave Java's clients 503](stale-refusal-on-an-idle-connection.md)
 - [A link that carried large prompts then stood still](slices-ran-up-a-wait.md)
 - [The operator's status called the ledger well while it had stopped every link](status-hid-a-stopped-ledger.md)
 - [Behind nginx, a restarted tap refused its first requests](starting-tap-refuses-behind-nginx.md)

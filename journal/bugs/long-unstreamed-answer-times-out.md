@@ -22,6 +22,6 @@ No release had that. The connection must now have named a protocol in its TLS ha
 | 26.15, with 8.14 | **Gives up** | Not tried |
 
 Over HTTP/2 undici uses the stream's own timer. By Node's source, of the frames that a server may send, only DATA and an obsolete PRIORITY restart that. DATA must follow the status and the headers.
-The receipt would then have to be a trailer, which `fetch` cannot read, and a refusal could have no status. Node [now gets HTTP/1.1](../todays-clients.md#node-and-http2), but since undici 8.14 only a final status restarts that timer too. So [the guide](../../docs/use/clients.md) says to stream such answers.
+The receipt would then have to be a trailer, which `fetch` cannot read, and a refusal could have no status. Node [now gets HTTP/1.1](../todays-clients.md#node-and-http2), but since undici 8.14 only a final status restarts that timer too, and a redirect would lose its way behind a balancer. So [the guide](../../docs/use/clients.md) says to stream such answers.
 
 **Test.** `TestOnlyADirectFetchHearsEveryFourMinutesThatItsAnswerIsBeingMade`.

@@ -8,5 +8,8 @@
 | With the tap stopped for 300 ms, `trace` named the link, or a stage of 3 ms, and no alert counted the delay | A request's time began when the tap first saw it | After a long wait, the tap asks the kernel when the bytes came |
 | A whole answer that no majority took was logged as `length`, with its wait under `release` | The line had the record's ending, and the client had an error | The tap says that it failed the response |
 | Of nine vaults that stalled together, three were named | A quick acknowledgement replaced the slow one | A vault that has just come out of a stall is named too |
+| With long epochs, `status` and an alert went on naming a checker that was back, until the next seal | The replicas' word outlasts the wait, and kept its names | It names nobody once the wait is over |
+| With its own vaults down, the operator was told to call the office, and that replicas were slow | Replicas refuse records while reveals are overdue | `status` blames vaults that are unwell and late, and such a tap's lags are dropped |
+| An alert said that 273% of requests were delayed | Refusals counted as delayed, and not as ended | They count as neither |
 
-**Test.** In order: `TestTheOperatorLearnsOfItsMismatchesAndFindingsButNothingOfTheCheckers`, `TestTraceNamesEachSlowStageInsideTheFirewall`, `TestAWholeAnswerThatTheReplicasNeverTookIsLoggedAsUncommitted`, and the second again, which shows the last only now and then.
+**Test.** In order: `TestTheOperatorLearnsOfItsMismatchesAndFindingsButNothingOfTheCheckers`, `TestTraceNamesEachSlowStageInsideTheFirewall`, `TestAWholeAnswerThatTheReplicasNeverTookIsLoggedAsUncommitted`, the second again, which shows that fault only now and then, `TestTheOperatorIsNotToldToCallAboutACheckerThatIsBack`, and for the last two `TestAnOperatorWhoseVaultsAreDownIsToldToCallNobodyElse`.
