@@ -561,6 +561,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Retaining and pruning text
 
+- [Refusing a large prompt held up a gateway's frames](refusal-hashes-a-large-prompt.md)
 - [Losing audited data stopped all service for the whole hold](audited-loss-stopped-service-for-the-hold.md)
 - [A stranger with no key filled the vaults, and stopped every link](stranger-fills-the-vaults.md)
 - [Answers under way could fill the vaults, and the operator was blamed](clients-fill-vaults.md)

@@ -89,9 +89,6 @@ func (w *Writer) retainLarge(x *exchange) *Confirmation {
 	w.bulkBlock += uint64(max(1, (size+blockSize-1)/blockSize))
 	l.last = w.bulkBlock - 1
 	x.at, x.retained = origin{Kind: shard.Bulk, Block: l.last}, retained
-	if hashed := x.request.Hashed; hashed != nil {
-		x.once.Do(func() { x.transcript = new(*hashed) })
-	}
 	w.client.addUnconfirmed(true, size)
 	go func() { retained.resolve(l.run(size)) }()
 	return retained

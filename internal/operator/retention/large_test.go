@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/chunk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/tenant"
@@ -178,4 +179,24 @@ func TestLargeRequestsWaitForARoundOnlyWhenTheyAreMany(t *testing.T) {
 		}
 		time.Sleep(largeRound)
 	})
+}
+
+// A frame that refuses a request saves its transcript. The tap's is given here as that of another prompt, to show which it took.
+func TestAFrameNeverHashesALargePromptItself(t *testing.T) {
+	for _, retained := range []bool{true, false} {
+		w := unconnected(t)
+		large := &link.Exchange{Number: 1, Request: link.Request{Model: "nano", Prompt: make([]byte, 1<<20)}}
+		large.Hashed = link.NewTranscript(w.client.self.Accord(), &link.Exchange{Number: 1})
+		if retained {
+			w.Request(large)
+		} else {
+			w.RequestLater(large)
+		}
+		x := w.arrived[0]
+		w.Request(&link.Exchange{Number: 2, Request: link.Request{Model: "nano", Prompt: []byte("hi")}})
+		w.Frame(&link.Frame{Number: 1, Pieces: []link.Piece{{Exchange: 1, Finish: wire.Overloaded}, {Exchange: 2, Text: []byte("word"), Metadata: []byte{1}}}})
+		if x.transcript.Digest(wire.Nonce{}) != large.Hashed.Digest(wire.Nonce{}) {
+			t.Errorf("retained %t: the frame hashed the prompt, while every link waited", retained)
+		}
+	}
 }

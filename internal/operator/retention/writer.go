@@ -154,7 +154,13 @@ func (x *exchange) size() int {
 
 // hashRequest begins the transcript, unless that has been done. It needs no lock.
 func (x *exchange) hashRequest(a *wire.Accord) {
-	x.once.Do(func() { x.transcript = link.NewTranscript(a, x.request) })
+	x.once.Do(func() {
+		if hashed := x.request.Hashed; hashed != nil {
+			x.transcript = new(*hashed)
+		} else {
+			x.transcript = link.NewTranscript(a, x.request)
+		}
+	})
 }
 
 // hashes brings the exchange's transcript up to date, and returns it.
