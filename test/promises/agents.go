@@ -135,11 +135,18 @@ func largeFiles(vault *rig.Node, suffix string) []string {
 
 // callOnOldText sends a short call whose recipe is then all that keeps its source. A long call would not do, since it is
 // renewed with fresh text. The call comes while the draws lag, so that the gateway may still use the old text. Then all
-// epochs before its own are settled, through the one that is returned, and the office is left dead.
-func (f *fault) callOnOldText(before func()) (c conversation, settled uint64, startOffices func()) {
+// epochs before its own are settled, and pruned through the one that is returned. The office is left dead.
+func (f *fault) callOnOldText(before func()) (c conversation, pruned uint64, startOffices func()) {
 	c, born := f.loneCall()
 	f.awaitPruned(born + 1)
-	settled = born + 5
+	pruned = born + 5
+	settled := pruned
+	for _, flag := range f.Up {
+		var hold uint64
+		if _, err := fmt.Sscanf(flag, "--policy=hold=%d", &hold); err == nil {
+			settled = pruned + hold
+		}
+	}
 	reached := func(stage string, epoch uint64) func() bool {
 		metric := "tapseal_replica_" + stage + "_epoch"
 		return func() bool { return f.rig.Role("replica")[0].Metric(metric) >= float64(epoch) }
@@ -153,8 +160,8 @@ func (f *fault) callOnOldText(before func()) (c conversation, settled uint64, st
 	draw()
 	f.until(reached("drawn", settled))
 	startOffices = f.stop(f.rig.Role("office"), syscall.SIGKILL)
-	f.awaitPruned(settled)
-	return c, settled, startOffices
+	f.awaitPruned(pruned)
+	return c, pruned, startOffices
 }
 
 func (f *fault) storedBytes() (sum float64) {
@@ -188,8 +195,8 @@ func (f *fault) missedRecipe() {
 	defer f.quiet.Store(false)
 	vaults := f.shuffled(f.rig.Role("vault"))
 	missing, heal := vaults[0], func() {}
-	_, settled, resume := f.callOnOldText(func() { heal = f.drop(append(f.rig.Role("gateway"), vaults[1:]...), nodes{missing}) })
-	f.awaitPrunedBy(missing, settled)
+	_, pruned, resume := f.callOnOldText(func() { heal = f.drop(append(f.rig.Role("gateway"), vaults[1:]...), nodes{missing}) })
+	f.awaitPrunedBy(missing, pruned)
 	f.until(func() bool { return unready(nodes{missing}) != nil && len(largeFiles(missing, ".shards")) == 0 })
 	heal()
 	f.awaitReady(vaults...)
