@@ -326,10 +326,10 @@ func (c *http1Conn) streams() iter.Seq[*stream] {
 	return func(yield func(*stream) bool) { _ = c.stream != nil && yield(c.stream) }
 }
 
-// dismiss closes the connection unless a request or a response is on its way. It sends no refusal in advance, since Java's
-// clients would keep the connection, and read that long afterwards as the answer to their next request.
+// dismiss closes the connection if it has been idle for lastCall. Its client may be about to use it until then. It sends
+// no refusal in advance, since Java's clients would read that long afterwards, as the answer to their next request.
 func (c *http1Conn) dismiss() {
-	if c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.hasUnread() && !c.socket.isBehind(0) {
+	if c.stream == nil && c.isDue(c.active.Add(lastCall)) && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.hasUnread() && !c.socket.isBehind(0) {
 		c.close()
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -133,6 +132,7 @@ func TestAClientThatIsRefusedForLoadLeavesSoonButNotAtOnce(t *testing.T) {
 func TestAClientOfAServerThatCannotServeConnectsAgainForItsNextRequest(t *testing.T) {
 	withTenant(t, func(c *tenant) {
 		c.ask(http.StatusOK)
+		time.Sleep(time.Second)
 		c.failing.Store(true)
 		time.Sleep(time.Second / 2)
 		c.failing.Store(false)
@@ -143,7 +143,7 @@ func TestAClientOfAServerThatCannotServeConnectsAgainForItsNextRequest(t *testin
 		if c.dials.Load() != 2 {
 			c.t.Error("an idle connection stayed open")
 		}
-		time.Sleep(sleep.Tick + time.Millisecond)
+		time.Sleep(time.Second + sleep.Tick + time.Millisecond)
 		c.ask(http.StatusServiceUnavailable)
 		if c.dials.Load() != 3 {
 			c.t.Error("a connection stayed open after its answer")
@@ -183,17 +183,19 @@ func TestAConnectionIsNotClosedStraightAfterAnAnswerThatDidNotSaySo(t *testing.T
 	})
 }
 
-func TestARequestThatCrossesTheClosingOfAnIdleConnectionIsRefused(t *testing.T) {
+// Many pools look at a connection before they use it only if it has been idle for a while.
+func TestAConnectionThatWasUsedWithinASecondGetsItsRefusal(t *testing.T) {
 	withTenant(t, func(c *tenant) {
-		_, err := c.crossTheClosing(time.Second, false)
-		knownbug.Shows(c.t, err, "EOF")
+		if response, err := c.crossTheClosing(990*time.Millisecond, false); err != nil || response.StatusCode != http.StatusServiceUnavailable || !response.Close {
+			c.t.Errorf("got %v and %v", response, err)
+		}
 	})
 }
 
 // Java's clients drop an idle connection only at its end, and not if bytes wait on it.
 func TestNoRefusalWaitsOnAnIdleConnectionUntilTheServerHasRecovered(t *testing.T) {
 	withTenant(t, func(c *tenant) {
-		if response, err := c.crossTheClosing(time.Second, true); err == nil && response.StatusCode != http.StatusOK {
+		if response, err := c.crossTheClosing(2*time.Second, true); err == nil && response.StatusCode != http.StatusOK {
 			c.t.Errorf("a server that serves gave %s", response.Status)
 		}
 	})

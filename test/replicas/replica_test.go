@@ -195,10 +195,6 @@ func (c *testCluster) wantRefusals() {
 		clients.Go(func() {
 			began := time.Now()
 			a := c.Post(taps[i/4], bubble.Request("Hello", 50, i%2 == 0))
-			if a.Status == 0 && time.Since(began) == 0 { // It crossed the closing of an idle connection: see core/api/tenure.go.
-				time.Sleep(time.Millisecond)
-				a = c.Post(taps[i/4], bubble.Request("Hello", 50, i%2 == 0))
-			}
 			if took := time.Since(began); a.Status != http.StatusServiceUnavailable || a.Receipt != "" || took > 2*time.Second {
 				c.t.Errorf("with no majority, status %d after %v: %s", a.Status, took, a.Response)
 			}
