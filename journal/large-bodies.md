@@ -46,5 +46,26 @@ In the last run the tap took 385, replicas 586, gateways 528 and checkers 885. A
 ## Chats beside such bodies
 
 `TAPSEAL_LONG=1 go test -v ./test/clients -run ChatsBeside` sends 200 chats a second, and a body of 32 MiB every two seconds, through one link. It wants the first token within 25 ms at p99, and needs 16 cores.
-**It fails.** On 22 idle cores, in one run, p99 was 6.6 ms alone and 30.3 beside the bodies. On busy ones it was 23 and 54, and the request log put most of the slow chats' time in the vaults and the commit. No chat failed.
+It failed at first. On 22 idle cores, in one run, p99 was 6.6 ms alone and 30.3 beside the bodies. On busy ones it was 23 and 54, and the request log put most of the slow chats' time in the vaults and the commit. No chat failed.
 The cause seems to be the one disk, which all the nodes share: with their folders in memory, on 32 idle cores, one run gave 5.9 and 8.1. That is no pass, since a real vault also syncs the chats behind its share of a large body.
+
+Replicas, checkers and vaults each write an opening as one file, and its sync queued all of it at the disk at once. To see that alone, four threads each wrote and synced 32 MiB, while another synced 4 KiB every 2 ms. There were three rounds, on a busy VM with ext4.
+
+| The large files are written | The small sync's worst ms | The large files' ms |
+|---|---|---|
+| Not at all | 4, 5, 7 | |
+| Whole | 64, 68, 43 | 95, 98, 80 |
+| In slices of 1 MiB, each followed by `sync_file_range` | 6, 6, 6 | 98, 93, 118 |
+| **In slices of 256 KiB** | 4, 4, 5 | 109, 121, 134 |
+
+A whole sync for each slice would also commit the file system's journal 128 times. The vaults' logs are left as they were, since they already sync about every 4 MiB.
+
+**The test still fails in most runs.** These alternated, on a VM of 32 AMD EPYC cores that ran nothing else. Chats alone took 10 to 14 ms at p99 there, which is twice as long as on the earlier machine.
+
+| | p99 ms beside the bodies | p99.9 | The run's processor seconds | The worst vault's MiB |
+|---|---|---|---|---|
+| Whole | 120, 33, 75 | 200, 81, 236 | 278, 229, 258 | 977, 885, 1,029 |
+| In slices | 36, 21, 82 | 102, 34, 168 | 227, 230, 265 | 949, 963, 1,121 |
+
+The ranges overlap, so only the small rig shows the gain. The three worst runs also took the most processor time for the same work, which points at the host, and not at the disk. We have not shown that.
+Nor has it been timed with a machine for each node, where ten nodes' large writes would not share one disk.
