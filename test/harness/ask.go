@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -221,8 +222,10 @@ func (c *Cluster) WantClean() Epoch {
 // WantSealed fails the test unless every answer's receipt is in a published epoch.
 func (c *Cluster) WantSealed(answers ...Answer) {
 	c.t.Helper()
-	if got := c.Receipts(c.History(answers...)); got["sealed"] != len(answers) {
+	history := c.History(answers...)
+	if got := c.Receipts(history); got["sealed"] != len(answers) {
 		c.t.Errorf("receipts: %v, want %d sealed", got, len(answers))
+		c.check(os.Rename(history, filepath.Join(c.Dir, "logs", "history.jsonl"))) // The logs are kept.
 	}
 }
 

@@ -85,6 +85,15 @@ func (o onCall) restartGateways(flags ...string) {
 // longPrompt is one for which --stand-in-read-time counts.
 var longPrompt = strings.Repeat("a long prompt ", 2500)
 
+// hasAwakeThread reports whether a process could still begin on a request. A signal stops it only once one of its threads
+// has had a processor.
+func hasAwakeThread(pid int) bool {
+	return slices.ContainsFunc(must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))), func(path string) bool {
+		stat, err := os.ReadFile(path)
+		return err == nil && !strings.Contains(string(stat), ") T ")
+	})
+}
+
 func TestTraceNamesEachSlowStageInsideTheFirewall(t *testing.T) {
 	const fault = 300 * time.Millisecond
 	o := startOnCall(t, "--epoch=1m", "--policy=probe=1000h", fmt.Sprint("--node-flag=gateway=--stand-in-read-time=", fault))
@@ -123,6 +132,7 @@ func TestTraceNamesEachSlowStageInsideTheFirewall(t *testing.T) {
 		for _, name := range names {
 			pids = append(pids, o.Node(name).PID)
 		}
+		harness.Eventually(t, "every thread to stop", func() bool { return !slices.ContainsFunc(pids, hasAwakeThread) })
 		time.AfterFunc(fault, func() {
 			for _, pid := range pids {
 				_ = syscall.Kill(pid, syscall.SIGCONT)
