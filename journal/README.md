@@ -92,6 +92,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [slowest](slowest.md) | How do requests get past paused vaults, and past a link that surges? | A twin of the segment on other vaults; a limit that each tap finds for itself. **That limit was replaced by [overload](overload.md)** |
 | [overload](overload.md) | Why did a busy host collapse, and how should a tap refuse load? | The generator ran out of threads; by a fixed rate and the gateway's capacity, before parsing. **That rule was replaced by [admission](admission.md)** |
 | [tap-costs](tap-costs.md) | Where does a tap's time go, for a request and for a token? | Mostly to wake-ups and cache misses; a token is framed at once, and streams share their frame's tree |
+| [slowest-hundredth](slowest-hundredth.md) | What do the slowest 1% wait for, at 40,000 a second? | Collections, and bursts that fill the machine; busy nodes collect less often, and a busy reader takes no breaks |
 | [tap-window](tap-window.md) | What keeps frames from piling up in front of a tap that is behind? | The gateway holds text back, which then joins into fewer pieces |
 | [tap-overload](tap-overload.md) | How does a tap refuse what it has no processor time for, and leave a sick gateway? | By how long requests wait for its loop, and by how long they take to begin |
 | [admission](admission.md) | How does a tap refuse overload with no setting, and leave room in a flood? | By the predicted wait, once a moving queue has grown; links take turns; whoever holds most loses a place |

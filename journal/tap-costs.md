@@ -87,7 +87,7 @@ At `c89c0074`, in three calm trials whose p99 was 43 to 49 ms. The worst moments
 | Commit | 2.9 | 16 |
 | Waiting to be written | 0.6 | 13 |
 
-So the tail was the gateway's serial step for that link, which idle cores could not help. The collector can still hold up a frame: a collection fell in four of the ten worst moments, and a frame's hashing then took up to 7 ms, not 0.3.
+So the tail was the gateway's serial step for that link, which idle cores could not help. [A later study](slowest-hundredth.md) goes on from here. The collector can still hold up a frame: a collection fell in four of the ten worst moments, and a frame's hashing then took up to 7 ms, not 0.3.
 
 In the trials that refused requests, 99% or more were refused by [the rule for late requests](tap-overload.md), and the rest by the gateway's queue. With three or more cores stolen that was right: the machine was behind, and the one such trial that refused nothing
 had a p99 of 960 ms. But a tap whose queue has stood for 150 ms then refuses for up to a second what it could have served. In one calm trial, on two threads, that was 3,500 requests.

@@ -33,3 +33,10 @@ Answers' p99 is within the aim of 250 ms, and refusals' is not within 20. A refu
 a burst that a tap should serve looks the same until then. Over 3 s from the start, the p99s were 128 and 103 ms. Over HTTP/2, without the first two seconds, they were 44 and 17.
 
 `TestATapThatIsShortOfProcessorTimeRefusesAtOnce` stayed within its 250 ms in 13 runs of 14, and the other took 333. Without these changes it did in one of three, and the others took about 410. So it is still a known issue.
+
+`TestTheFirstRefusalsOfAnOverloadComeAtOnce` shows the same on a modelled loop, in every run. A rule that refuses only what is already late cannot refuse within 20 ms. That would take reading the newest requests first, and we have not built it.
+
+## New connections
+
+An independent test once saw first bytes after 19 s, at a tap that had restarted under overload. The share for handshakes can explain that. Their queue has no limit, and at a sixteenth of a thread a thousand steps of 1 ms take 16 s.
+A client cannot be sent a 429 before its handshake. Closing its connection would bring it straight back, and a larger share feeds the overload. So that is open.

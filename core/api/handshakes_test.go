@@ -1,11 +1,14 @@
 package api
 
 import (
+	"fmt"
 	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func (t *handshakeTurns) step(line handshakeLine, lag time.Duration) {
@@ -30,6 +33,24 @@ func TestHandshakesGetAQuarterOfAThreadWhileRequestsWait(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A thousand clients at one address connect to a tap that is far behind, as they do after its restart.
+func TestNoHandshakeWaitsForSecondsAtATapThatIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var turns handshakeTurns
+		var clients sync.WaitGroup
+		began := time.Now()
+		for range 1000 {
+			clients.Go(func() { turns.step(handshakeLine{}, 2*tolerableLag) })
+		}
+		clients.Wait()
+		var late error
+		if took := time.Since(began); took > 2*time.Second {
+			late = fmt.Errorf("the last handshake waited for %v", took)
+		}
+		knownbug.Shows(t, late, "the last handshake waited")
+	})
 }
 
 func TestAFloodOfHandshakesKeepsNoOtherAddressWaitingNorOneThatHasBegun(t *testing.T) {

@@ -239,3 +239,20 @@ func TestLoopsJoinALongQueueAndLeaveAThreadFree(t *testing.T) {
 		})
 	}
 }
+
+func TestReadersTakeBreaksUnlessTheyLeaveThreeThreads(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for _, c := range []struct {
+		threads, readers int
+		rests            bool
+	}{{1, 1, true}, {3, 0, true}, {3, 1, true}, {4, 1, false}, {4, 2, true}, {5, 2, false}, {5, 4, true}} {
+		runtime.GOMAXPROCS(c.threads)
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			(&crew{reads: true, running: c.readers}).takeBreak()
+			if rested := time.Since(began) > 0; rested != c.rests {
+				t.Errorf("%+v: rested is %v", c, rested)
+			}
+		})
+	}
+}

@@ -1,10 +1,13 @@
 package backlog
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // A loopScene is a tap's loop that serves 5,000 requests a second, or refuses five times as many, for ten seconds.
@@ -19,6 +22,7 @@ type loopScene struct {
 type loopOutcome struct {
 	answered, refused int
 	answers, refusals time.Duration // p99
+	slowestRefusal    time.Duration
 }
 
 func (s loopScene) run() (o loopOutcome) {
@@ -66,7 +70,7 @@ func (s loopScene) run() (o loopOutcome) {
 	p99 := func(d []time.Duration) time.Duration {
 		return slices.Sorted(slices.Values(append(d, 0)))[len(d)*99/100]
 	}
-	return loopOutcome{len(answers), len(refusals), p99(answers), p99(refusals)}
+	return loopOutcome{len(answers), len(refusals), p99(answers), p99(refusals), slices.Max(append(refusals, 0))}
 }
 
 func TestALoopThatIsOverloadedRefusesAndStaysBusy(t *testing.T) {
@@ -80,6 +84,19 @@ func TestALoopThatIsOverloadedRefusesAndStaysBusy(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Until it has lasted for a while, an overload looks like a burst that should be served.
+func TestTheFirstRefusalsOfAnOverloadComeAtOnce(t *testing.T) {
+	o := loopScene{load: 0.5, later: 2}.run()
+	if o.refused == 0 {
+		t.Fatal("nothing was refused")
+	}
+	var late error
+	if o.slowestRefusal > 20*time.Millisecond {
+		late = fmt.Errorf("a refusal took %v", o.slowestRefusal)
+	}
+	knownbug.Shows(t, late, "a refusal took")
 }
 
 func TestALoopRefusesNothingForAPauseOrABurst(t *testing.T) {
