@@ -6,11 +6,11 @@
 
 **Cause.** With AMX, two kernels change with the number of rows. Rounding hides all but one difference in 10,000, and small steps compared only their first few rows.
 
-**Fix.** On such a processor the plugin sets `ONEDNN_MAX_CPU_ISA=AVX512_CORE_BF16`, with which that test saw neither kernel vary. The self-test compares all 48 tokens at every size of step. **The fix itself was not run on a processor with AMX.** On one without, oneDNN obeyed a lower limit that was set after vLLM had been imported.
+**Fix.** On such a processor the plugin sets `ONEDNN_MAX_CPU_ISA=AVX512_CORE_BF16`, with which that test saw neither kernel vary. The self-test compares all 48 tokens at every size of step. The plugin used to keep any limit that the environment had, even `ALL`. It now keeps only lower ones.
 
-An untried fix could still convict an honest operator, since the self-test has passed by luck before. So the plugin now refuses to start on such a processor, unless `TAPSEAL_TRY_AMX=1` says that the operator is testing it. It also used to keep any limit that the environment had, even `ALL`. It now keeps only lower ones.
+For a time no processor with AMX was at hand, so the plugin refused to start on one. The fix has since run on such a Xeon, with vLLM 0.32, once for each check. With steps of 8 tokens, none of 24 answers depended on its batch.
+`engine check`, with batches of 24 against 5, passed 1,027 of 1,027 for the small test model, and 412 of 412 for SmolLM2 in bfloat16. So the refusal is gone.
 
 **Cost.** AMX is not used, and the self-test takes about 90 more steps.
 
-**Test.** `test_amx_is_switched_off_and_other_processors_are_left_alone`, `test_it_does_not_start_on_amx_unless_it_is_being_tried`, `test_the_environment_cannot_switch_amx_on_again` and `test_the_self_test_finds_a_kernel_that_changes_few_rows`, in `test_plugin.py`.
-The second failed without the refusal.
+**Test.** `test_amx_is_switched_off_and_other_processors_are_left_alone`, `test_the_environment_cannot_switch_amx_on_again` and `test_the_self_test_finds_a_kernel_that_changes_few_rows`, in `test_plugin.py`.

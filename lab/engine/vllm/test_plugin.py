@@ -20,7 +20,6 @@ from unittest import mock
 
 os.environ.update(
     HF_HUB_OFFLINE="1",
-    TAPSEAL_TRY_AMX="1",  # these tests are how it is tried
     VLLM_NO_USAGE_STATS="1",
     VLLM_HOST_IP="127.0.0.1",
     GLOO_SOCKET_IFNAME="lo",
@@ -187,18 +186,12 @@ class Processors(unittest.TestCase):
     def test_amx_is_switched_off_and_other_processors_are_left_alone(self) -> None:
         for has_amx, limit in (True, "AVX512_CORE_BF16"), (False, None):
             with (
-                mock.patch.dict(os.environ, TAPSEAL_TRY_AMX="1"),
+                mock.patch.dict(os.environ),
                 mock.patch.object(torch.cpu, "_is_amx_tile_supported", return_value=has_amx),
             ):
                 os.environ.pop("ONEDNN_MAX_CPU_ISA", None)
                 arithmetic.install()
                 self.assertEqual(os.environ.get("ONEDNN_MAX_CPU_ISA"), limit)
-
-    def test_it_does_not_start_on_amx_unless_it_is_being_tried(self) -> None:
-        with mock.patch.dict(os.environ), mock.patch.object(torch.cpu, "_is_amx_tile_supported", return_value=True):
-            del os.environ["TAPSEAL_TRY_AMX"]
-            with self.assertRaisesRegex(ValueError, "TAPSEAL_TRY_AMX=1"):
-                arithmetic.install()
 
     def test_the_environment_cannot_switch_amx_on_again(self) -> None:
         for given, limit in ("ALL", "AVX512_CORE_BF16"), ("avx512_core_amx", "AVX512_CORE_BF16"), ("AVX2", "AVX2"):

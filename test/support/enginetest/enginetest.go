@@ -135,7 +135,7 @@ func (c Config) command(t testing.TB, port string) *exec.Cmd {
 		script := filepath.Join(filepath.Dir(Weights()), "vllm/serve.sh")
 		cmd := exec.Command(script, append([]string{VLLMDir(t), port, strconv.Itoa(slots)}, c.Flags...)...)
 		cmd.Env = append(os.Environ(), "MODEL="+c.weights(t), fmt.Sprint("CONTEXT=", context))
-		cmd.Env = append(cmd.Env, fmt.Sprint("THREADS=", cmp.Or(c.Threads, 1)), "TAPSEAL_TRY_AMX=1")
+		cmd.Env = append(cmd.Env, fmt.Sprint("THREADS=", cmp.Or(c.Threads, 1)))
 		if c.Stock {
 			cmd.Env = append(cmd.Env, "STOCK=1")
 		} else if c.Portable {

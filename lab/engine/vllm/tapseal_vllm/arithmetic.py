@@ -40,17 +40,10 @@ def install() -> None:
 def avoid_amx() -> None:
     """With AMX, a product's bits change with its number of rows. oneDNN reads our limit when it is first used.
 
-    That limit has never been tried on such a processor, and the self-test has passed on one by luck. So the plugin
-    starts there only with TAPSEAL_TRY_AMX=1. Set it to run `tapseal engine check` with the model that you will serve,
-    and keep it if that passes. See journal/bugs/plugin-and-amx.md.
+    See journal/bugs/plugin-and-amx.md.
     """
     if not torch.cpu._is_amx_tile_supported():
         return
-    if os.environ.get("TAPSEAL_TRY_AMX", "").strip() != "1":
-        raise ValueError(
-            "tapseal_vllm has not been tested on a processor with AMX, on which an honest answer may not replay. "
-            "To test it, set TAPSEAL_TRY_AMX=1 and run `tapseal engine check`; serve with it only if that passes"
-        )
     if os.environ.get("ONEDNN_MAX_CPU_ISA", "").upper() not in LOWER_LIMITS:
         os.environ["ONEDNN_MAX_CPU_ISA"] = "AVX512_CORE_BF16"
 
