@@ -85,8 +85,8 @@ Two of the replicas' planted faults went uncaught:
 **Refusals without a majority.** `TestWithoutAMajorityTapsRefuseAndThenResume` failed in five of its eight cases, with no response at all. A tap that begins to fail closes its idle connections, at a tick. On the fake clock the test's requests left at that very moment, and crossed the closing, which [the design](health.md#tenures) accepts.
 A request that ends with no byte, and in no time, is now sent once more. It must still get 503 within the same two seconds. That resend is gone again, since [busy connections are no longer closed](health.md#a-request-that-crosses-the-closing).
 
-**Real streams through outages** is unchanged, and failed in three runs of three, with 11 to 15 requests whose connections were closed. A tap that begins to fail closes idle connections, and the load generator does not check one that it used in the last 100 ms. With every connection checked, one run passed. With only those checked whose last response was a 5xx, one run failed. Neither change is made. The test passes unchanged since the tap waits for a second of silence.
-`TestAClientOfAServerThatCannotServeConnectsAgainForItsNextRequest` now allows that second, so it is easier. Two new tests want a 503 within it.
+**Real streams through outages** is unchanged, and failed in three runs of three, with 11 to 15 requests whose connections were closed. A tap that begins to fail closes idle connections, and the load generator does not check one that it used in the last 100 ms. With every connection checked, one run passed. With only those checked whose last response was a 5xx, one run failed. Neither change is made. The test passes unchanged since a tap with no balancer waits for a second of silence.
+`TestAClientOfAServerThatCannotServeConnectsAgainForItsNextRequest` now polls `/health` first, as a balancer does, and is otherwise as it was.
 
 **The soak's drains.** Six of its twelve streams were refused two seconds before the signal, and the soak blamed the drain. The tap had restarted three seconds earlier, and refused other requests too for about a second. The soak's six cores were 5.2 to 5.6 busy when measured minutes later, so we take that for shedding, but the status was not recorded.
 A stream that gets 429 before the signal is now sent again, at most four times, and the signal waits for it. Twelve streams must still be open for two seconds, and none may then fail. It is an easing all the same, since such refusals used to fail the run, and are now only counted.

@@ -26,7 +26,7 @@ A TCP balancer chooses only for new connections, so a true `/health` was not eno
 | From before `/health` failed, or from the next 5 s | None | |
 | From later in that failure | 0.5 to 1 s | When all taps fail, clients come straight back |
 
-Only one from before the failure is closed while it is idle, and only after a second of that, since that can lose a request which crosses it. There the request would have been refused anyway.
+Only one from before the failure is closed while it is idle, and with no balancer only after a second of that, since that can lose a request which crosses it. There the request would have been refused anyway.
 
 We first sent GOAWAY to every HTTP/2 client but httpx, whose threads take turns to read, and fail if they find that frame. An independent test then showed that undici 6 and 7 destroy the socket at any GOAWAY. With no fault they lost a request at each tenure's end, and all their streams when the replicas paused for 4 s.
 Node's clients are known by not turning off server push, which proxies and nearly all other libraries do, or [by undici 7's settings](balancers.md#nodes-client). Both kinds are now sent away only while they have no stream, and are being refused anyway (`TestAClientThatDropsItsStreamsAtAGoAwayIsSentNoneWhileItIsServed`). So their load evens out only once a tap refuses it. A drain still costs undici its open streams, as it did before.
@@ -59,12 +59,13 @@ The parser is our own, in 50 lines. The usual library reads ahead into a buffer,
 
 A client that reconnected to a failing tap had its new connection closed again each second, and each time could cross that. Now a connection from the failure's first 5 s, in which a balancer may not have noticed, is told to close in its first response, and so is never idle. Later ones are told after their tenure. So only one closing for each client is left, at a moment when it would have been refused anyway.
 
-That still cost `TestRealStreamsWaitThroughOutagesOfTwentySeconds` one request in 200. Busy clients do not look at a connection that they have just used. The tap also closed one straight after a stream whose head had not said so, which it no longer does.
+That still cost `TestRealStreamsWaitThroughOutagesOfTwentySeconds` one request in 200. Busy clients do not look at a connection that they have just used. The tap also closed one straight after a stream whose head had not said so.
 
 | Then tried | That test: failed, of about 2,800 | Otherwise |
 |---|---|---|
 | Write a 503, end our side, and discard what comes | 0 | httpx, Node and Go dropped such connections. But [Java's clients kept them](bugs/stale-refusal-on-an-idle-connection.md), and read the 503 long afterwards. The paper had been right |
 | The same, only for clients that name a known library | Not built | A special case, and Java's pools would get a 503 for each connection |
-| **Close only what has been idle for a second** | 0 | Chosen after all. A busier connection gets a true 503, with `Connection: close` |
+| Close only what has been idle for a second | 0 | A busier connection gets a true 503, with `Connection: close`. That broke P11: a request got 503 nine seconds after a tap was cut off. We infer that it took a connection whose stream had waited through the outage |
+| **That, but close at once if the tap has a balancer** | 0 | Chosen. Only then can the client do better than a 503 |
 
-Each is one run. The price is the first row of the earlier table: for a second, a client with several busy connections can spend a retry on each. A request can still cross the closing of a connection that was silent for longer, as it can with any HTTP/1.1 server.
+Each is one run, with no balancer. Behind one the reset remains. A connection must end either before its next request, which can cross that, or with a 503, which P11 forbids.

@@ -22,6 +22,8 @@ const (
 	cutTimeout = 250 * time.Millisecond // how long a server waits for calls that were cut to get their errors
 )
 
+func lately(asked *time.Time) bool { return asked != nil && time.Since(*asked) < watchedFor }
+
 // drain stops the server in three stages.
 //
 //  1. /health fails, and all else goes on while a balancer notices.
@@ -30,7 +32,6 @@ const (
 //  3. Once no call is left, or Options.Drain has passed, the rest are cut. A short drain skips stage 2.
 func (s *server) drain(port net.Listener) {
 	drain, linger := s.Drain, s.Linger
-	lately := func(asked *time.Time) bool { return asked != nil && time.Since(*asked) < watchedFor }
 	if lately(s.lastHealth.Load()) {
 		linger = cmp.Or(linger, notice)
 	}

@@ -281,7 +281,7 @@ func (c *http1Conn) send() {
 	}
 	c.socket.noteRefusal(out.refusal)
 	first := !st.begun
-	st.closing = st.closing || first && c.socket.stranded() // Only a head can announce that.
+	st.closing = st.closing || (first || out.last && c.server.steered()) && c.socket.stranded() // Only a head can announce that.
 	st.begun, st.deadline, c.last = true, time.Time{}, out.last
 	if len(out.body) > largestStep {
 		c.sendAside(st, out, first)
@@ -326,10 +326,11 @@ func (c *http1Conn) streams() iter.Seq[*stream] {
 	return func(yield func(*stream) bool) { _ = c.stream != nil && yield(c.stream) }
 }
 
-// dismiss closes the connection if it has been idle for lastCall. Its client may be about to use it until then. It sends
+// dismiss closes an idle connection: after lastCall, unless clients are steered, since one may be about to use it. It sends
 // no refusal in advance, since Java's clients would read that long afterwards, as the answer to their next request.
 func (c *http1Conn) dismiss() {
-	if c.stream == nil && c.isDue(c.active.Add(lastCall)) && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.hasUnread() && !c.socket.isBehind(0) {
+	due := c.server.steered() || c.isDue(c.active.Add(lastCall))
+	if due && c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.hasUnread() && !c.socket.isBehind(0) {
 		c.close()
 	}
 }

@@ -54,6 +54,9 @@ func (s *socket) stranded() bool {
 	return since != nil && s.accepted.Before(*since)
 }
 
+// steered reports whether a client that connects again may get another server. Only that is worth the risk of a reset.
+func (s *server) steered() bool { return s.Balanced || lately(s.lastHealth.Load()) }
+
 // serves reports whether the backend would take a request.
 func (s *server) serves() bool { return s.Serves == nil || s.Serves() }
 

@@ -17,8 +17,8 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/rpc"
-	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -93,6 +93,19 @@ func (c *tenant) ask(status int) {
 	}
 }
 
+// pollHealth shows the server that it has a balancer.
+func (c *tenant) pollHealth() {
+	conn, err := c.dial()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(conn, "GET /health HTTP/1.0\r\n\r\n")
+	if _, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
 // askUntilRedial returns for how long a busy client keeps its connection.
 func (c *tenant) askUntilRedial(status int) time.Duration {
 	began := time.Now()
@@ -131,8 +144,8 @@ func TestAClientThatIsRefusedForLoadLeavesSoonButNotAtOnce(t *testing.T) {
 // A balancer would then give it another server.
 func TestAClientOfAServerThatCannotServeConnectsAgainForItsNextRequest(t *testing.T) {
 	withTenant(t, func(c *tenant) {
+		c.pollHealth()
 		c.ask(http.StatusOK)
-		time.Sleep(time.Second)
 		c.failing.Store(true)
 		time.Sleep(time.Second / 2)
 		c.failing.Store(false)
@@ -143,7 +156,7 @@ func TestAClientOfAServerThatCannotServeConnectsAgainForItsNextRequest(t *testin
 		if c.dials.Load() != 2 {
 			c.t.Error("an idle connection stayed open")
 		}
-		time.Sleep(time.Second + sleep.Tick + time.Millisecond)
+		time.Sleep(time.Millisecond)
 		c.ask(http.StatusServiceUnavailable)
 		if c.dials.Load() != 3 {
 			c.t.Error("a connection stayed open after its answer")
@@ -189,6 +202,22 @@ func TestAConnectionThatWasUsedWithinASecondGetsItsRefusal(t *testing.T) {
 		if response, err := c.crossTheClosing(990*time.Millisecond, false); err != nil || response.StatusCode != http.StatusServiceUnavailable || !response.Close {
 			c.t.Errorf("got %v and %v", response, err)
 		}
+	})
+}
+
+func TestWithNoBalancerAConnectionIsClosedAfterASecondOfSilence(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		if response, err := c.crossTheClosing(2*time.Second, false); err == nil {
+			c.t.Errorf("it was still open, and gave %s", response.Status)
+		}
+	})
+}
+
+func TestBehindABalancerARequestThatCrossesTheClosingIsRefused(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		c.pollHealth()
+		_, err := c.crossTheClosing(time.Second/2, false)
+		knownbug.Shows(c.t, err, "EOF")
 	})
 }
 
