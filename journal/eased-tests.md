@@ -98,3 +98,6 @@ A stream that gets 429 before the signal is now sent again, at most four times, 
 | The planted `ack-before-sync` | Its blackouts also [delete the taps' records](bugs/taps-records-hide-a-missing-sync.md) | As strict |
 | The vaults' simulation | Every tenth schedule [replaces all disks but one](bugs/stale-cursor-went-uncaught.md) | It only adds |
 | Gateways beside two saturated vaults | [A known issue](bugs/gateways-swing-around-the-ring.md), which showed in one run of five at bab205ae and four of seven since | **Easier:** it can no longer fail |
+| Syncs of 400 ms on every replica | [A known issue](bugs/held-record-waits-for-two-commits.md). Up to ten requests in a hundred may be refused | **Easier** in that one case of three |
+| Whole answers, in every test of real processes | A stream that fails after a keep-alive no longer counts as whole | Stricter |
+| The trace of a paused tap | The request waits until every thread has stopped | The same limits |

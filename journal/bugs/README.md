@@ -8,6 +8,7 @@ These are among [the known issues](../../docs/known-issues.md).
 
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [Gateways swing around the ring when two vaults are saturated](gateways-swing-around-the-ring.md)
+- [A record that is held back waits for two commits](held-record-waits-for-two-commits.md)
 
 ## Not bugs, but limits
 

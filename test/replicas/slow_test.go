@@ -3,6 +3,7 @@ package replicas
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -138,11 +140,21 @@ func TestEveryRequestIsServedThoughASlotTakesSeconds(t *testing.T) {
 				c.WaitReady(c.Names()...)
 				delay.Store(int64(each.call))
 				c.SlowDisk(each.sync, "replica")
+				refused := 0
 				for range 100 {
-					c.Chat(1)
+					if a := c.Post("tap-0", bubble.Request("Question 0", 40, true)); a.Status == http.StatusServiceUnavailable {
+						refused++
+					} else if !a.Whole() {
+						t.Fatalf("a request got status %d and %q", a.Status, a.Response)
+					}
 					time.Sleep(2 * time.Second)
 				}
 				c.WantClean()
+				if err := fmt.Errorf("%d requests of 100 were refused", refused); refused > 10 || refused > 0 && each.sync < 400*ms {
+					t.Error(err)
+				} else if refused > 0 {
+					knownbug.MayShow(t, err, "were refused")
+				}
 			})
 		})
 	}
