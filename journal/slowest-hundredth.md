@@ -66,7 +66,8 @@ Each program would compile all its packages apart, and both parties would have t
 
 ## The collector
 
-A node's headroom now grows with the objects that it allocates each second, up to 512 MiB. Large bodies are few objects, and slow streams allocate little, so neither gets more.
+A tap's or a gateway's headroom now grows with the objects that it allocates each second, up to 512 MiB. Large bodies are few objects, and slow streams allocate little, so neither gets more.
+At first every role had that, whatever its memory, so a small container could have been killed. The heap now grows for this reason only up to a quarter of the machine's memory or the control group's limit. That changes nothing on the machines that we timed.
 
 | In trials of 35 to 40 s, with random settings | Before | After |
 |---|---|---|

@@ -2,13 +2,18 @@ package daemon
 
 import (
 	"context"
+	"fmt"
+	"io/fs"
 	"math"
 	"os"
+	"path"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file sets the garbage collector's headroom: how much a node may allocate between two collections.
@@ -18,12 +23,12 @@ import (
 // of the memory of a tap whose streams are slow, so a tap's follows the rate at which it allocates.
 
 const (
-	// A frugal node aims to collect once in collectEvery, but keeps its headroom between half of the memory in use,
+	// A tap aims to collect once in collectEvery, but keeps its headroom between half of the memory in use,
 	// and all of it plus maxExtraHeadroom bytes. Other nodes always have the upper limit.
 	collectEvery     = time.Second
 	maxExtraHeadroom = 48 << 20
 
-	// A collection delays every request that it overlaps, so a busy node should collect only every few seconds. It gets
+	// A collection delays every request that it overlaps, so a busy tap or gateway should collect only every few seconds. It gets
 	// perObject bytes for each object beyond busyObjects that it allocates in a second. Large bodies are few objects, and so get none.
 	busyObjects, perObject, maxBusyHeadroom = 64_000, 1500, 512 << 20
 
@@ -32,25 +37,51 @@ const (
 )
 
 // adjustHeadroom keeps setting the collector's percentage until ctx ends, unless the environment sets it.
-func adjustHeadroom(ctx context.Context, frugal bool) {
+func adjustHeadroom(ctx context.Context, role wire.Role) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:objects"}}
 	var bytes, objects growth
+	var room float64
+	if role == wire.Tap || role == wire.Gateway {
+		room = memoryLimit(os.DirFS("/")) / 4
+	}
 	for current, running := 100, true; running; running = sleep.Beat(ctx, sleep.Tick) {
 		metrics.Read(samples)
 		rate := bytes.next(samples[0].Value.Uint64())
-		if !frugal {
+		if role != wire.Tap {
 			rate = math.Inf(1)
 		}
-		next := gcPercent(rate, objects.next(samples[3].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64()))
+		next := gcPercent(rate, objects.next(samples[3].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), room)
 		// A change stops the world for a moment, so a small one is not worth making.
 		if 4*next > 5*current || 5*next < 4*current {
 			debug.SetGCPercent(next)
 			current = next
 		}
 	}
+}
+
+// memoryLimit returns the least of the machine's memory and the limits of the process's control groups, as Linux shows them.
+func memoryLimit(root fs.FS) float64 {
+	read := func(name, format string, unit float64) (n float64) {
+		text, _ := fs.ReadFile(root, name)
+		if _, err := fmt.Sscanf(string(text), format, &n); err != nil {
+			return math.Inf(1)
+		}
+		return n * unit
+	}
+	limit := read("proc/meminfo", "MemTotal: %f", 1<<10)
+	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(groups)) {
+		_, group, _ := strings.Cut(strings.TrimSpace(line), ":/")
+		for above := path.Join("/", group, "self"); above != "/"; {
+			above = path.Dir(above)
+			limit = min(limit, read(path.Join("sys/fs/cgroup", above, "memory.max"), "%f", 1),
+				read(path.Join("sys/fs/cgroup/memory", above, "memory.limit_in_bytes"), "%f", 1))
+		}
+	}
+	return limit
 }
 
 // A growth is a moving average, over about a second, of how fast a total rises.
@@ -62,8 +93,9 @@ func (g *growth) next(total uint64) (rate float64) {
 }
 
 // gcPercent returns the GOGC for a node that allocates rate bytes and so many objects a second, and has inUse bytes of heap and stacks.
-func gcPercent(rate, objects, inUse float64) int {
+// Being busy never takes it beyond room bytes.
+func gcPercent(rate, objects, inUse, room float64) int {
 	inUse = max(inUse, minHeap)
 	headroom := min(max(rate*collectEvery.Seconds(), inUse/2), inUse+maxExtraHeadroom)
-	return int(100 * max(headroom, min((objects-busyObjects)*perObject, maxBusyHeadroom)) / inUse)
+	return int(100 * max(headroom, min((objects-busyObjects)*perObject, maxBusyHeadroom, room-inUse)) / inUse)
 }
