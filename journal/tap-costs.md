@@ -74,7 +74,15 @@ The quiet runs at 40,000 a second lasted 4 s, and their seed gave 37,100. [`expe
 | 1,250 a second: µs | 1,506, 1,639, 1,284 | 1,267, 1,373, 1,161 |
 | First token with nothing subtracted, median; p99 | 22.9, 32.8, 19.4; 62, 80, 44 | 18.1, 21.3, 17.0; 43, 56, 42 |
 
-A shared tree is garbage, of 64 bytes for each token. A count of references would avoid that, and would give a wrong receipt if it ever went wrong. We did not measure an open stream's memory again.
+A shared tree is garbage, of 64 bytes for each token. A count of references would avoid that, and would give a wrong receipt if it ever went wrong.
+
+**An open stream's memory** is lower than in `bab205ae` over HTTP/1.1, and about the same over HTTP/2. This is one tap's anonymous resident memory over HTTPS, less the 15 MB that it has at rest, for each open stream. The builds took turns on a crowded machine, and the new one has [the larger headroom](slowest-hundredth.md#the-collector).
+
+| KB, in every run | Open streams | `bab205ae` | New |
+|---|---|---|---|
+| HTTP/1.1: 150 chats a second, at 10 tokens a second | 2,900 | 45.6 | 35.6 |
+| HTTP/2: 500, at 50 | 2,300 | 29.7 | 30.6 |
+| HTTP/2: 1,250, at 50 | 5,600 to 6,900 | 24.7, 22.9 | 21.3, 24.1 |
 
 ## The tail at 40,000 a second
 
