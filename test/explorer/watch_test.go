@@ -310,9 +310,24 @@ func (r *run) checkRecovery() {
 			if line.State != health.OK {
 				err = errors.Join(err, fmt.Errorf("%s is %s: %s", line.Name, line.State, line.Detail))
 			}
+			if line.State == health.Slow && strings.HasPrefix(line.Name, "engine ") {
+				r.note("%s was slow, so it gets new requests", line.Name)
+				r.askEngines()
+			}
 		}
 		return err
 	})
+}
+
+// askEngines gives every engine some requests. Status judges an engine by its latest answers, which may be from the storm.
+func (r *run) askEngines() {
+	var asking sync.WaitGroup
+	for _, tap := range r.Names("tap") {
+		for i := range 12 {
+			asking.Go(func() { r.Post(tap, steadyRequest(fmt.Sprint(i, r.Elapsed()), 5)) })
+		}
+	}
+	asking.Wait()
 }
 
 // awaitAudit waits until the checker has audited everything that has been released.
