@@ -38,5 +38,5 @@ a burst that a tap should serve looks the same until then. Over 3 s from the sta
 
 ## New connections
 
-An independent test once saw first bytes after 19 s, at a tap that had restarted under overload. The share for handshakes can explain that. Their queue has no limit, and at a sixteenth of a thread a thousand steps of 1 ms take 16 s.
+An independent test once saw first bytes after 19 s, at a tap that had restarted under overload. It then traced six restarts, with one core and ten times the load that the tap answered. Most of the wait was for a connection, up to 17.8 s, and a first start showed the same. The handshakes' queue has no limit, and at a sixteenth of a thread a thousand steps of 1 ms take 16 s.
 A client cannot be sent a 429 before its handshake. Closing its connection would bring it straight back, and a larger share feeds the overload. So that is open.
