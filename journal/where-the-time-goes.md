@@ -158,3 +158,69 @@ On 89 of those machines, with 32 links, for 165 s with epochs of 100 s. It carri
 
 That is missed by far, and the first twelve seconds had p99s of up to 4.9 s, on that one tap. The audit took 38 cores, where [it had taken 57](last-runs.md) on other machines. We did not run `bab205ae` beside it.
 Gateways wrote 86 MB of shards a second for 88 MB of new text, so **0.97 for each new byte,** which misses 0.9. Shared text is written again every few epochs, so epochs of five minutes should store less.
+
+## 7. The last build: every run again
+
+**The questions.** The runs above lacked the tap's last changes, and a bare trial after the ten minutes. Three failures were unexplained, and the agents' epochs were short. Since then files have also come to be [synced in slices](large-bodies.md).
+
+The new build is `28c64d17`, on 121 fresh VMs of the same sizes, which we did not choose among. Their hosts were steadier. Every sample matched, no answer was wrong, and no request failed.
+
+| In the order run | p50, p99 | Added: p50 | p99, over the last bare trial | The median link's p99 | Refused | The audit's cores | Floor | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| Bare | 5.3, 66 | | | 12 | 0 | | 4.5 | 31 |
+| `bab205ae` | 36.6, 92 | 31 | 73 | 64 | 0 | 76 | 5.8 | 33 |
+| New | 26.4, 80 | 21 | 60 | 41 | 16 | 52 | 5.3 | 21 |
+| `bab205ae` | 28.2, 81 | 23 | 62 | 45 | 0 | 73 | 4.3 | 23 |
+| New | 27.6, 63 | 22 | 43 | 51 | 0 | 52 | 4.6 | 24 |
+| `bab205ae` | 27.8, 152 | 23 | 132 | 44 | 0 | 76 | 5.1 | 22 |
+| New | 26.0, 70 | 21 | 51 | 41 | 0 | 52 | 5.0 | 22 |
+| Bare | 4.7, 19 | | | 10 | 0 | | 3.2 | 14 |
+
+**The target is missed.** Against the first bare trial the new build would seem to add 14, -3 and 5 ms, and to meet it. That trial's p99 came from a few starved generators, so we subtract the calmer one.
+The new build's p99 is lower in each pair, though its worst is within 2 ms of the old one's best. The audit's cores fell by 30%, to 52, against an aim of 40.
+
+| The new build's third trial | The least | A typical request | The slowest 1% | Nodes' means: half, 90%, last |
+|---|---|---|---|---|
+| Waiting for a round | 0 | 3.6 | | |
+| Retaining | 3.2 | 6.6 | 16 | 6.9, 7.9, 9.5 |
+| of which encoding | | 0.7 | 2.9 | 0.7, 1.1, 1.6 |
+| Committing | 3.2 | 10.1 | 28 | 9.5, 10.1, 11.7 |
+| of which a replica's sync | | 2.6 | 22 | 2.6, 7.3, 7.3 |
+| Releasing | 0 | 0.6 | 2.0 | 0.6, 0.9, 1.4 |
+| **Added** | **6.4** | **21** | **51** | |
+
+The commit is now the largest part, at twice its own trial's floor. A batch spends 2.1 to 2.6 ms in a replica at the median, where `bab205ae`'s spends 1.2 to 1.7, and the commit as a whole is no slower. We have not traced that.
+Of the six slowest links, four had lost at least 0.4 cores at their tap or 3.5 at their generator, or were the second busiest. The other two had no such cause, and added 41 and 49 ms over the first bare trial.
+
+**Ten minutes.** A replica was cut off after 400 s, and a rack's six vaults after 500 s. The hosts stole 21 cores, and the audit took 54 to 56.
+
+| | p50, p99 | Longest gap, p99 | Whole answer, p99 | The median link's p99 | The worst link's |
+|---|---|---|---|---|---|
+| Bare, just before | 4.7, 19 | 65 | 19 | 10 | 71 |
+| Audited | 26.9, 82 | 103 | 90 | 66 | 210 |
+| Bare, just after | 5.2, 41 | 171 | 56 | 13 | 190 |
+| Added to each | 22, 63; 22, 41 | 38; none | 71; 33 | 56; 53 | |
+
+| A second's p99 | Median | Worst | Refused |
+|---|---|---|---|
+| Before the faults | 69 | 222 | 36 |
+| Without the replica | 88 | 181 | 277 |
+| And without the rack | 83 | 180 | 32 |
+
+Of 23,836,680 requests, 345 were refused, 309 of them by one link, and none failed. That is 99.998% answered. All 12,206 samples matched. The generator sent 7 requests again after a GOAWAY, which fits our reading of the three earlier failures.
+The floor was not measured in these last two trials: the cut-off replica broke its probe in one, and its port was still taken in the other.
+
+**Agents,** on 89 of those machines, at 12,500 requests and 566 MB a second.
+
+| | Agents: p50, p99, the median link's p99 | Chats | The audit's cores | Refused |
+|---|---|---|---|---|
+| Bare, for 15 s | 8.4, 36, 20 | 4.4, 23, 10 | | 0 |
+| `bab205ae`, for 15 s | 39.9, 276, 179 | 25.2, 203, 118 | 51 | 0 |
+| New, for 15 s | 37.0, 236, 102 | 23.2, 183, 54 | 45 | 0 |
+| New, for 320 s, with epochs of 300 s | 34.0, 234, 71 | 20.8, 175, 41 | 45 | 1,248 of 3.9 million |
+
+That is missed by far. In the long run, three links on starved hosts made all but three of the refusals. The short trials' tails are their first two seconds, in both builds, and on links whose hosts stole nothing. We infer that the agents' first calls, which share no text yet, queue there.
+Gateways wrote 81 MB of shards a second for 84 MB of new text: **0.96 for each new byte,** which misses 0.9. So our guess that longer epochs would store less was wrong.
+The first epoch's 250 samples matched. The run ended before its second epoch did, so its last 40 s have no verdicts.
+
+**Power loss,** at `42df585b`, with the machines and the load of section 3: six times in 165 s. All 13,749 saved receipts were sealed, all 42,640 samples matched, and the only findings were 12 outages.
