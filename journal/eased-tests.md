@@ -101,4 +101,5 @@ A stream that gets 429 before the signal is now sent again, at most four times, 
 | Syncs of 400 ms on every replica | [A known issue](bugs/held-record-waits-for-two-commits.md). Up to ten requests in a hundred may be refused | **Easier** in that one case of three |
 | Whole answers, in every test of real processes | A stream that fails after a keep-alive no longer counts as whole | Stricter |
 | The trace of a paused tap | The request waits until every thread has stopped | The same limits |
-| The explorer waits for `status` to call everything well | An engine that it calls slow is sent new requests. `status` goes by the last 15 answers, as documented, and the explorer sent none after its storm. Seed 5 of the dead engines met that in five runs of five | The same minute, and every line must still be well |
+| The explorer waits for `status` to call everything well | An engine that it calls slow is sent new requests. `status` goes by the last 15 answers, as documented, and the explorer sent none after its storm. Seed 5 of the dead engines met that in five runs of five | As strict on recovery. It no longer checks that an idle engine stops being called slow, which no page promises |
+| `FuzzEntries` wanted one encoding for every entry | The entry that marks an unused genesis is also read in its form of data formats 4 and 5. A list that has one must keep its meaning when it is written again. Any other must keep its bytes | |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -188,7 +189,12 @@ func FuzzEntries(f *testing.F) {
 			again = canon.Append(again, entries[i].code)
 			s.replay(&entries[i])
 		}
-		if !slices.Equal(again, data) {
+		if slices.ContainsFunc(entries, func(e entry) bool { return e.kind == unusedEntry }) { // which has an older form too
+			before, _ := parseEntries(data)
+			if after, err := parseEntries(again); err != nil || !reflect.DeepEqual(after, before) {
+				t.Fatal("writing entries again changes them", err)
+			}
+		} else if !slices.Equal(again, data) {
 			t.Fatal("entries have two encodings")
 		}
 	})
