@@ -51,7 +51,20 @@ A replica also refuses a new number from before its own start. A tap that was cu
 
 ## What is left
 
-If the tap's clock and all three replicas' are wrong alike, a number can still repeat. While lanes are ordered, nothing can prevent that but waiting for the fourth: the two restores then look the same to every running node, so neither can be sure to choose the higher number. That gives `records-lost`, and no accusation.
+If the tap's clock and all three replicas' are wrong alike, a number can still repeat. While lanes are ordered, nothing can prevent that but waiting for the fourth: the two restores then look the same to every running node, so neither can be sure to choose the higher number. That gives `records-lost`, and no accusation. `TestWrongClocksLoseNoAnswerThoughNoneIsRight` shows it, and is expected to fail.
+
+The last release had no such loss, since it waited for the fourth. We did not go back to that, because the site must serve after a power cut that leaves one machine dead. The loss needs a restored majority and four wrong clocks, and it is reported.
+
+## What a reset clock costs
+
+On the fake clock, one replica's clock was set back ten years, and two links were tried for a minute.
+
+| Faults | Now | `bab205ae` |
+|---|---|---|
+| That clock, a dead fourth replica, or both | Serves | Serves |
+| A power cut, and that clock | Serves | Serves |
+| A power cut, and a dead fourth | Serves after 6 s | Waits for the fourth |
+| All three | Waits until the clock is set, or the fourth starts | Waits for the fourth |
 
 ## A wrong guess
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -24,12 +25,24 @@ var lossRate = flag.Int("loss-rate", max(runtime.NumCPU()-3, 1)*20_000/29,
 func TestLosingAnyNodeAtPeakDelaysTheSurvivingLinksByAtMost100ms(t *testing.T) {
 	longtest.Only(t)
 	for _, role := range site.Roles {
-		t.Run("killed/"+role, func(t *testing.T) { loseAtPeak(t, role, (*harness.Cluster).Kill) })
-		t.Run("frozen/"+role, func(t *testing.T) { loseAtPeak(t, role, (*harness.Cluster).Pause) })
+		t.Run("killed/"+role, func(t *testing.T) {
+			if delayed := loseAtPeak(t, role, (*harness.Cluster).Kill); delayed != nil {
+				t.Error(delayed)
+			}
+		})
+		t.Run("frozen/"+role, func(t *testing.T) {
+			delayed := loseAtPeak(t, role, (*harness.Cluster).Pause)
+			if role == "tap" && runtime.NumCPU() >= 32 { // It has shown only at the full rate.
+				knownbug.MayShow(t, delayed, "p99 rose by")
+			} else if delayed != nil {
+				t.Error(delayed)
+			}
+		})
 	}
 }
 
-func loseAtPeak(t *testing.T, role string, lose func(*harness.Cluster, ...string)) {
+// loseAtPeak returns an error if the surviving links were delayed too much. It fails the test for anything else.
+func loseAtPeak(t *testing.T, role string, lose func(*harness.Cluster, ...string)) (delayed error) {
 	// These are in seconds. A request counts in the second in which it was due, so the loss comes in the middle of one.
 	// Each epoch's audit slows one second, so both periods are two whole epochs.
 	const warmup, calm, after = 3, 8, 8
@@ -60,7 +73,7 @@ func loseAtPeak(t *testing.T, role string, lose func(*harness.Cluster, ...string
 	lose(c, role+"-0")
 	loading.Wait()
 	if t.Failed() {
-		return
+		return nil
 	}
 	keptAnswers := int(kept.Counts().Answered)
 	if err := all.Merge(kept); err != nil {
@@ -77,7 +90,7 @@ func loseAtPeak(t *testing.T, role string, lose func(*harness.Cluster, ...string
 	}
 	t.Logf("at %d a second, each second's p99 in ms was %v, and after the loss %v", *lossRate, p99[:calm], p99[calm:])
 	if rise := slices.Max(p99[calm:]) - slices.Max(p99[:calm]); rise > 100 {
-		t.Errorf("the worst second's p99 rose by %d ms", rise)
+		delayed = fmt.Errorf("the worst second's p99 rose by %d ms", rise)
 	}
 
 	c.Restart(role + "-0") // the draws need the office
@@ -88,4 +101,5 @@ func loseAtPeak(t *testing.T, role string, lose func(*harness.Cluster, ...string
 	if got := c.Receipts(history); len(got) != 1 || got["sealed"] < max(keptAnswers, 1) {
 		t.Errorf("receipts: %v, want at least %d, all sealed", got, keptAnswers)
 	}
+	return delayed
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // allButTheFourth names every node but replica-3.
@@ -176,6 +177,45 @@ func TestWrongClocksLoseNoAnswerWhileOneIsRight(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The same, but the tap's clock and all three replicas' were ahead, so the forgotten seals have passed the next wait's number.
+func TestWrongClocksLoseNoAnswerThoughNoneIsRight(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h", "--policy=gap_budget=1h")
+		skew := func(by time.Duration) {
+			for _, who := range append(c.Names("replica")[:3], "tap-0") {
+				c.Skew(who, by)
+			}
+		}
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll(c.allButTheFourth()...)
+		c.Crash(c.Names()...)
+		skew(time.Hour)
+		c.startThreeAfterAPowerCut()
+		skew(0)
+		c.Restart("replica-3")
+		c.WaitReady("replica")
+		c.WaitSealed(c.Progress().Sealed + 2)
+		c.Kill("replica-3")
+		restore()
+		answer := c.startThreeAfterAPowerCut()
+		time.Sleep(2 * time.Second)
+		c.Restart("replica-3")
+		c.WaitReady("replica")
+		after := c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.WaitClosed(c.Progress().Sealed + 2)
+		c.WantSealed(after)
+		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
+
+		var lost error
+		if got := c.Receipts(answer); got["sealed"] != 1 {
+			c.waitRecordsLost("tap-0")
+			lost = fmt.Errorf("the answer of the wait is not sealed: %v", got)
+		}
+		knownbug.Shows(t, lost, "is not sealed")
+	})
 }
 
 // A tap that was cut off in the middle of a claim repeats it, perhaps after a restore that has forgotten a seal of that lane.
