@@ -12,4 +12,4 @@
 | With its own vaults down, the operator was told to call the office, and that replicas were slow | Replicas refuse records while reveals are overdue | `status` blames vaults that are unwell and late, and such a tap's lags are dropped |
 | An alert said that 273% of requests were delayed | Refusals counted as delayed, and not as ended | They count as neither |
 
-**Test.** In order: `TestTheOperatorLearnsOfItsMismatchesAndFindingsButNothingOfTheCheckers`, `TestTraceNamesEachSlowStageInsideTheFirewall`, `TestAWholeAnswerThatTheReplicasNeverTookIsLoggedAsUncommitted`, the second again, which shows that fault only now and then, `TestTheOperatorIsNotToldToCallAboutACheckerThatIsBack`, and for the last two `TestAnOperatorWhoseVaultsAreDownIsToldToCallNobodyElse`.
+**Test.** In order: `TestTheOperatorLearnsOfItsMismatchesAndFindingsButNothingOfTheCheckers`, `TestTraceNamesEachSlowStageInsideTheFirewall`, `TestAWholeAnswerThatTheReplicasNeverTookIsLoggedAsUncommitted`, the second again, which shows that fault only now and then, `TestTheOperatorIsNotToldToCallAboutACheckerThatIsBack`, `TestAnOperatorWhoseVaultsAreDownIsToldToCallNobodyElse`, and `TestASlowRefusalIsNotCountedAsDelayed`.

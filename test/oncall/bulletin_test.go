@@ -171,22 +171,23 @@ func TestTheOperatorIsNotToldToCallAboutACheckerThatIsBack(t *testing.T) {
 	})
 }
 
+// With six down, the others fetch the draw but cannot open it, so the replicas are the first to refuse.
 func TestAnOperatorWhoseVaultsAreDownIsToldToCallNobodyElse(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--deadline=5s")
-		c.Chat(20)
-		c.Kill("vault")
-		for range 10 {
-			c.Post("tap-0", bubble.Request("hello", 2, true))
-			time.Sleep(settled)
-			for name, party := range calls(t, c) {
-				if party != "your own staff" {
-					t.Fatalf("the operator is told to call %s about %s", party, name)
+	for name, down := range map[string]int{"all": 9, "six": 6} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--taps=1", "--epoch=5s", "--deadline=5s", "--samples=4", "--policy=probe=1000h")
+				c.Chat(20)
+				c.Kill(c.Names("vault")[:down]...)
+				for range 3 {
+					time.Sleep(settled)
+					for name, party := range calls(t, c) {
+						if party != "your own staff" {
+							t.Fatalf("the operator is told to call %s about %s", party, name)
+						}
+					}
 				}
-			}
-		}
-		if delayed := c.Metric("gateway-0", `gateway_delayed_total{stage="retain"}`); delayed > 0 {
-			t.Errorf("%v refusals are counted as delayed answers", delayed)
-		}
-	})
+			})
+		})
+	}
 }

@@ -84,6 +84,18 @@ func TestALogThatIsStuckHoldsNothingUpAndKeepsLittle(t *testing.T) {
 	}
 }
 
+// The alerts divide the delayed requests by those that were not refused.
+func TestASlowRefusalIsNotCountedAsDelayed(t *testing.T) {
+	l, finish := open(t, filepath.Join(t.TempDir(), "requests.log"))
+	defer finish()
+	for _, outcome := range []wire.FinishReason{wire.Stop, wire.Overloaded, wire.Unavailable} {
+		l.count(&request{finish: outcome, stages: [Stages]time.Duration{Retain: time.Second}})
+	}
+	if n := l.delayed[Retain].Load(); n != 1 {
+		t.Errorf("%d requests are counted as delayed", n)
+	}
+}
+
 func TestAFileIsBegunAgainWhenItIsFullOrGoneAndNoLineJoinsATornOne(t *testing.T) {
 	f := file{path: filepath.Join(t.TempDir(), "requests.log")}
 	defer f.close()
