@@ -104,3 +104,4 @@ A stream that gets 429 before the signal is now sent again, at most four times, 
 | The trace of a paused tap | The request waits until every thread has stopped | The same limits |
 | The explorer waits for `status` to call everything well | An engine that it calls slow is sent new requests. `status` goes by the last 15 answers, as documented, and the explorer sent none after its storm. Seed 5 of the dead engines met that in five runs of five | As strict on recovery. It no longer checks that an idle engine stops being called slow, which no page promises |
 | `FuzzEntries` wanted one encoding for every entry | The entry that marks an unused genesis is also read in its form of data formats 4 and 5. A list that has one must keep its meaning when it is written again. Any other must keep its bytes | |
+| The soak knew no `ping` in a stream of Messages | It takes one that has no other member. A tap sends that for a piece with no text, as it did at bab205ae, and as its encoder's test wants | |

@@ -92,6 +92,8 @@ func (r *Response) messages(v *value) error {
 		r.block(delta)
 		r.Arguments(delta.text("partial_json"))
 	case "content_block_stop":
+	case "ping": // for a piece that has no text
+		return only(v, "type")
 	case "message_delta":
 		r.noteStop(delta)
 		return r.messageEnd(delta, v.get("usage"))
