@@ -190,7 +190,7 @@ The new build's p99 is lower in each pair, though its worst is within 2 ms of th
 | **Added** | **6.4** | **21** | **51** | |
 
 The commit is now the largest part, at twice its own trial's floor. A batch spends 2.1 to 2.6 ms in a replica at the median, where `bab205ae`'s spends 1.2 to 1.7, and the commit as a whole is no slower. We have not traced that.
-Of the six slowest links, four had lost at least 0.4 cores at their tap or 3.5 at their generator, or were the second busiest. The other two had no such cause, and added 41 and 49 ms over the first bare trial.
+Of the six slowest links, four had lost a core at their tap or 3.5 at their generator, or were the second busiest. The other two had no such cause, and added 41 and 49 ms over the first bare trial.
 
 **Ten minutes.** A replica was cut off after 400 s, and a rack's six vaults after 500 s. The hosts stole 21 cores, and the audit took 54 to 56.
 
