@@ -14,7 +14,7 @@ import (
 )
 
 // released is the highest level that any release has had. Its formats are fixed for good.
-const released build.Level = 0
+const released build.Level = 1
 
 const recordFile = "testdata/formats.txt"
 
