@@ -22,32 +22,41 @@ type openings struct {
 	freed  uint64 // see [relay.Room]
 }
 
+// A charge is what a prompt was charged, and how many epochs the replicas had freed by then.
+type charge struct {
+	bytes int64
+	freed uint64
+}
+
 // beyond returns by how much an opening's size exceeds the ordinary.
 func beyond(r *relay.Room, size int64) int64 { return max(size-max(r.Ordinary, wire.SmallBody), 0) }
 
 // admit reports whether there is room for an exchange whose answer may have so much metadata. If so, it charges for
 // the prompt, and returns that charge.
-func (o *openings) admit(r *relay.Room, who room.Client, prompt, metadata int64) (charged int64, ok bool) {
+func (o *openings) admit(r *relay.Room, who room.Client, prompt, metadata int64) (charged charge, ok bool) {
 	if beyond(r, prompt+metadata) == 0 {
-		return 0, true
+		return charge{}, true
 	}
-	charged = beyond(r, prompt)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.age(r)
-	if !o.shares.Fits(who, charged, r.Beyond-o.shares.Total(), math.MaxInt64) {
-		return 0, false
+	charged = charge{beyond(r, prompt), o.freed}
+	if !o.shares.Fits(who, charged.bytes, r.Beyond-o.shares.Total(), math.MaxInt64) {
+		return charge{}, false
 	}
-	o.shares.Add(who, charged)
+	o.shares.Add(who, charged.bytes)
 	return charged, true
 }
 
 // settle replaces the charge of an exchange that has ended by what an opening of some size takes.
-func (o *openings) settle(r *relay.Room, who room.Client, charged, size int64) {
-	if more := beyond(r, size) - charged; more != 0 {
+func (o *openings) settle(r *relay.Room, who room.Client, charged charge, size int64) {
+	if more := beyond(r, size) - charged.bytes; more != 0 {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.age(r)
+		if more < 0 { // a refund has been halved as often as the charge
+			more = -(-more >> (o.freed - charged.freed))
+		}
 		o.shares.Add(who, more)
 	}
 }
@@ -66,8 +75,8 @@ func (s *session) settleOpening(x *exchange) {
 	if x.size > 0 {
 		size = int64(x.prompt) + int64(x.transcript.Extent().Metadata)
 	}
-	if size > wire.SmallBody || x.charged > 0 {
+	if size > wire.SmallBody || x.charged.bytes > 0 {
 		s.openings.settle(s.relay.Room(), x.call.Client, x.charged, size)
-		x.charged = 0
+		x.charged = charge{}
 	}
 }

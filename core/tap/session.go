@@ -138,7 +138,7 @@ type exchange struct {
 	profiles []wire.Hash // those that may answer
 	input    uint32      // bytes in the prompt, padded
 	prompt   uint32      // and not padded
-	charged  int64       // for its opening; guarded by session.mu once it is open
+	charged  charge      // for its opening; guarded by session.mu once it is open
 	admitted time.Time
 	earns    *wire.Profile // what its tokens are worth; nil if the answer could come from a cache
 

@@ -53,6 +53,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Taps sent requests to a gateway that lacked over 1,024 profiles](gateway-lacks-many-profiles.md)
 - [A tap could give the replicas a head that no seal may have](head-by-a-replaced-key.md)
 - [Making keys could not be run again, and `fsck` skipped a checker's openings](interrupted-keys-cannot-be-made-again.md)
+- [A refund could outweigh its charge](refund-outweighs-its-charge.md)
 - [The operator was told of a gap that was explained, and not of a tap that stood still](operator-told-the-wrong-thing.md)
 - [`--out` changed a file's owner, and failed on a long name](out-changes-the-owner.md)
 - [`keys withdraw` withdrew a tap's new key, and not the stolen one](withdrawal-took-the-new-key.md)
