@@ -163,3 +163,11 @@ The gate's stages had run side by side, so real clusters shared the machine with
 `TestThreeThousandSamplesCatchOneInAThousand` passed at that commit, in 332 s on 32 shared cores: it caught the cheat in 96 epochs of 100.
 
 The soak's hour, at a later commit, failed after 23 minutes and 187 faults. Its scenario `lost-sources` seems to have deleted an answer that was still being padded. The scenario is [changed](eased-tests.md), and the hour has not run again.
+
+## At 0.2.0
+
+`.ci/quick coverage` took 138 s on eight cores with warm caches, in one run, against an aim of 180.
+The gate misses its aim of 480 s. On 32 cores with warm caches it took 695 and 778 s. In the quicker run the tests took 407 s, and the race detector 276, with the lint beside it.
+The two cannot overlap, since the detector's load fails tests that run in real time. And [a simulated minute is not idle](commit-account.md), so it got only 5% cheaper.
+
+The product has 141,181 lines and 268 named durations, against aims of 135,000 and 250. `bab205ae` had 126,177 and 250.
