@@ -123,6 +123,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [baseline](baseline.md) | What is speed work measured against? | `ebf66e9f`, whose faster stand-in and generator are no gain of the audit's |
 | [last-figures](last-figures.md) | Which targets does one machine meet? | Agents' delay and storage. At 40,000 chats a second it is slower than the baseline |
 | [the-new-path-timed](the-new-path-timed.md) | Does the rebuilt path meet its targets? | No. A usual link is 5 ms quicker, but 40,000 a second add 35 ms or more, and 8 cores |
+| [release-timed](release-timed.md) | Which targets does the release meet, against the last? | Paced chats, storage and faults. 40,000 a second add 25 to 28 ms, and 6 to 7 cores |
 | [shared-text](shared-text.md) | How is repeated text stored once, and kept while it is needed? | Chunks and recipes, an index that gateways share, and a floor in each vault |
 | [resumed-streams](resumed-streams.md) | How does an answer outlive its gateway or its engine? | The tap begins a second exchange with the same salts; a gateway splices two servers within one |
 | [agents-at-a-site](agents-at-a-site.md) | Why did paced agents on many machines wait a second, and store several times too much? | Renewals and twins no longer end a segment; cheap inventories; an allowance for late recipes; large frames hashed on four threads |
@@ -231,7 +232,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [gpu-worker](gpu-worker.md) | How does idle work fit between a GPU's steps, and what can be shown with no card? | Slices of rows, in memory that it keeps, by the fastest kernel that gives the known answers |
 | [client-faults](client-faults.md) | What of a client's doing can end in one of the operator's budgets? | Hang-ups, queues, crashes, silence and full vaults did. They are now blamed on the input, and a failed request goes to no second engine |
 | [engine-cost](engine-cost.md) | What does the audit cost such a server? | About 11% of its throughput on a tiny model, nearly all for log-probabilities, which misses the target of 10% |
-| [engines-streams](engines-streams.md) | What does reading such a server's stream cost a gateway? | About 22 µs a token, down from 31; half of it is the sockets |
+| [engines-streams](engines-streams.md) | What does reading such a server's stream cost a gateway? | 22 to 36 µs a token, by the machine, which is a quarter less than before |
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
 | [explain](explain.md) | How does an operator trace a mismatch? | Vaults keep what was drawn until it matches |

@@ -1,7 +1,7 @@
 # What a real engine's stream costs a gateway
 
 **The problem.** The stand-in runs inside the gateway, so no benchmark paid for HTTP, server-sent events or JSON. [One run with llama-server](sizing.md) put those at 50 µs a token.
-We wanted that several times cheaper. **It is 20 to 30% cheaper,** and about twice what it costs only to read the sockets.
+We wanted that several times cheaper. **It is 10 to 30% cheaper,** and about twice what it costs only to read the sockets.
 
 ## The account
 
@@ -18,7 +18,16 @@ These are from two cores of a busy Xeon VM, with llama.cpp's stream, and the bui
 | Only reading the sockets, with a goroutine for each | 12 | 10.4 |
 | The same, in one loop over `epoll` | 11 | 7.5 |
 
-Before, the library took 39% of the profile, reading 30% and the scheduler 12%. With everything in the caches, an event went from 10.5 µs to 3.4, and from ten allocations to four.
+On a VM of AMD EPYC cores that ran nothing else, with four cores for each row, wake-ups are dearer:
+
+| µs a token, three runs in turn | The library | By hand |
+|---|---|---|
+| llama.cpp, 32 streams | 67, 65, 70 | 52, 47, 50 |
+| 512 streams | 46, 48, 44 | 36, 34, 35 |
+| vLLM, 32 streams | 62, 68, 79 | 53, 54, 58 |
+| 512 streams | 41, 44, 40 | 34, 36, 36 |
+
+On the Xeon, the library took 39% of the profile, reading 30% and the scheduler 12%. With everything in the caches, an event went from 10.5 µs to 3.4, and from ten allocations to four.
 
 **A wrong guess.** We expected decoding to be nearly all of it. But a stream wakes once in 20 ms, and finds its socket, its stack and a dozen layers of state out of the caches. The kernel also acknowledges segments during the read, which over loopback includes the sender's side.
 
@@ -35,5 +44,5 @@ The tests compare the two on every edit of one byte in real events, on every mem
 | Reading two tokens at a time | It halves the cost, and adds 20 ms to every other token |
 | Many answers on one connection, in one message for each step of the engine | That alone would be several times cheaper, for the engine too. It needs a protocol that stock engines lack |
 
-At the reference load of 8.4 million tokens a second, 22 µs is about 190 cores, or one for 65 accelerators. That is four times the rest of the audit. Any proxy that reads the streams pays the lower rows of the table.
+At the reference load of 8.4 million tokens a second, 22 to 35 µs is 190 to 300 cores, or one for 40 to 65 accelerators. That is several times the rest of the audit. Any proxy that reads the streams pays the lower rows of the table.
 `tapseal size` still allows 50 µs, since that is the only figure from a whole gateway and a real engine.
