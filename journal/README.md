@@ -277,7 +277,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [engines-share](engines-share.md) | How much of the capacity may serving take? | A declared share, to which the operator keeps its engines |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
-| [last-promise-check](last-promise-check.md) | What did the soak lack of the fourth design? | Five APIs, rival seals, sites, cases and confirmed orders, which showed a bug |
+| [fourth-promise-check](fourth-promise-check.md) | What did the soak lack of the fourth design? | Five APIs, rival seals, sites, cases and confirmed orders, which showed a bug |
+| [last-promise-check](last-promise-check.md) | Does 0.2.0 keep its promises, by an independent check? | No loss, wrong answer or accusation in 844 faults. Service failed while the host starved it |
 | [long-runs](long-runs.md) | Do an hour of the soak and the long tier pass? | The hour does. The long tier has run only in part. It found one bug and several outdated tests, and two tests overloaded the machine |
 | [old-bugs-scripts](old-bugs-scripts.md) | Do the old bugs' scripts still hold? | All 122 do, 27 of them only on a later run. One variant does not, by design |
 | [runs-of-the-drills](runs-of-the-drills.md) | Which versions were drilled, and what did earlier runs give? | Close to theory; the longest test failed on 8 cores |
