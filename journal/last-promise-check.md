@@ -17,7 +17,7 @@ Every byte that they got was recorded, and so was all that commands, consoles an
 | eba76233 | 2 | How a tap refunds a client's share of the replicas' room |
 
 One run is a control, and four only restore all replicas. The other 38 took 8,126 s together, with **844 faults, 438,060 requests, 1,041 epochs and 40,830 samples.**
-Of the requests, 277,618 were answered whole, and 109,238 got 429, nearly all in one flood. Clients left 9,671, and 2,460 were wrong on purpose. The other 39,073 failed, nearly all while nodes that they needed were down on purpose.
+Of the requests, 277,618 were answered whole, and 109,238 got 429, nearly all in one flood. Clients left 9,671, and 2,460 were wrong on purpose. The other 39,073 failed, nine tenths of them while nodes that they needed were down on purpose.
 Most runs had 10 to 70 requests a second. The flood offered 4,000, and its best second answered 3,227.
 
 **The checker can fail.** In the control, every disk went back and a cheat was passed off as honest: it reported P1 to P7 and P10.
