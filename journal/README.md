@@ -282,6 +282,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [long-runs](long-runs.md) | Do an hour of the soak and the long tier pass? | The hour does. The long tier has run only in part. It found one bug and several outdated tests, and two tests overloaded the machine |
 | [long-tests-run](long-tests-run.md) | What did two more hours of the long tier find? | Of 235 jobs, 112 ran whole and 91 not at all. Two old faults of the product became known issues, and seven tests were mended |
 | [old-bugs-scripts](old-bugs-scripts.md) | Do the old bugs' scripts still hold? | All 122 do, 27 of them only on a later run. One variant does not, by design |
+| [last-scripts-run](last-scripts-run.md) | Do all 351 scripts of earlier bugs hold, and does a site of the last release upgrade? | They do, six as ports, and 203 on the last code. The site reads the same, and serves on |
 | [runs-of-the-drills](runs-of-the-drills.md) | Which versions were drilled, and what did earlier runs give? | Close to theory; the longest test failed on 8 cores |
 | [reading](reading.md) | What did reading the code through find? | Several ways to lose sound data, a false accusation, and lesser faults, none in the simulated rules |
 | [test-time](test-time.md) | Why do the tests take so long? | On two cores, processor time. On 32, long chains of tests that each used few cores, and that now run side by side. **Replaced by [fake-clock](fake-clock.md)** |

@@ -99,9 +99,9 @@ A stream that gets 429 before the signal is now sent again, at most four times, 
 | The vaults' simulation | Every tenth schedule [replaces all disks but one](bugs/stale-cursor-went-uncaught.md) | It only adds |
 | Gateways beside two saturated vaults | [A known issue](bugs/gateways-swing-around-the-ring.md), which showed in one run of five at bab205ae and four of seven since | **Easier:** it can no longer fail |
 | Syncs of 400 ms on every replica | [A known issue](bugs/held-record-waits-for-two-commits.md). Up to ten requests in a hundred may be refused | **Easier** in that one case of three |
-| Losing a node at peak, the case of a frozen tap | [A known issue](loss-at-peak.md#the-whole-test-on-a-quieter-host). On 32 cores or more, its rise of over 100 ms is expected. Its other checks stay | None. It is **easier** in that one case of fourteen |
+| Losing a node at peak, the case of a frozen tap | [A known issue](loss-at-peak.md#the-whole-test-on-a-quieter-host). On 32 cores or more, its rise of over 100 ms is expected. Its other checks stay | **Easier** in that one case of fourteen |
 | Whole answers, in every test of real processes | A stream that fails after a keep-alive no longer counts as whole | Stricter |
 | The trace of a paused tap | The request waits until every thread has stopped | The same limits |
 | The explorer waits for `status` to call everything well | An engine that it calls slow is sent new requests. `status` goes by the last 15 answers, as documented, and the explorer sent none after its storm. Seed 5 of the dead engines met that in five runs of five | As strict on recovery. It no longer checks that an idle engine stops being called slow, which no page promises |
-| `FuzzEntries` wanted one encoding for every entry | The entry that marks an unused genesis is also read in its form of data formats 4 and 5. A list that has one must keep its meaning when it is written again. Any other must keep its bytes | |
-| The soak knew no `ping` in a stream of Messages | It takes one that has no other member. A tap sends that for a piece with no text, as it did at bab205ae, and as its encoder's test wants | |
+| `FuzzEntries` wanted one encoding for every entry | The entry that marks an unused genesis is also read in its form of data formats 4 and 5. A list that has one must keep its meaning when it is written again. Any other must keep its bytes | **Easier** for lists that have that entry, whose other entries may now have a second encoding unseen |
+| The soak knew no `ping` in a stream of Messages | It takes one that has no other member. A tap sends that for a piece with no text, as it did at bab205ae, and as its encoder's test wants | The test was wrong. Every other check of the stream stays |
