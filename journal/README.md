@@ -281,6 +281,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [last-promise-check](last-promise-check.md) | Does 0.2.0 keep its promises, by an independent check? | No loss, wrong answer or accusation in 844 faults. Service failed while the host starved it |
 | [long-runs](long-runs.md) | Do an hour of the soak and the long tier pass? | The hour does. The long tier has run only in part. It found one bug and several outdated tests, and two tests overloaded the machine |
 | [long-tests-run](long-tests-run.md) | What did two more hours of the long tier find? | Of 235 jobs, 112 ran whole and 91 not at all. Two old faults of the product became known issues, and seven tests were mended |
+| [hour-with-two-sites](hour-with-two-sites.md) | Does the soak's hour pass with two sites and every scenario? | Yes, once, on ten cores. Four faults of the soak itself had stopped it |
 | [old-bugs-scripts](old-bugs-scripts.md) | Do the old bugs' scripts still hold? | All 122 do, 27 of them only on a later run. One variant does not, by design |
 | [last-scripts-run](last-scripts-run.md) | Do all 351 scripts of earlier bugs hold, and does a site of the last release upgrade? | They do, six as ports, and 203 on the last code. The site reads the same, and serves on |
 | [runs-of-the-drills](runs-of-the-drills.md) | Which versions were drilled, and what did earlier runs give? | Close to theory; the longest test failed on 8 cores |
