@@ -56,3 +56,16 @@ No failure was traced to a loss, a wrong answer or a false verdict. One invalid 
 - A soak needs over two cores. Three on seven cores fell behind and stayed so, and took five times as long.
 - A seed of the explorer costs 12 to 60 s of processor time, so its jobs alone need some 30 core-hours.
 - With `-short`, a job of `processes` runs only its tests on the fake clock, which can use idle time. The skipped ones are then what needs real cores.
+
+## Four more, on an idle machine
+
+These ran once each at `100fbd9f`, with all 32 cores of a Xeon VM to themselves. The table of jobs above does not count them.
+
+| Test | Result |
+|---|---|
+| `TestAHundredThousandChallengesDrain` | Passed. A backlog of 102,054 drained in 32 s. A replica took 753 MiB, and a checker 184 |
+| `TestAHundredThousandHonestChallengesRaiseNoAlarm` | Passed. All 153,395 challenges matched |
+| `TestSixtyFourLinksOnOneMachineAddAtMost25ms` | Its known bug did not show: 17 ms were added at p99, and 7.6 cores |
+| A frozen tap at 20,000 requests a second | Its known bug did not show: no second's p99 was over 11 ms |
+
+One run does not rule out a bug that shows only sometimes, so the last two stay among the known issues.
