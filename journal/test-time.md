@@ -167,7 +167,7 @@ The soak's hour, at a later commit, failed after 23 minutes and 187 faults. Its 
 ## At 0.2.0
 
 `.ci/quick coverage` took 138 s on eight cores with warm caches, in one run, against an aim of 180.
-The gate misses its aim of 480 s. On 32 cores with warm caches it took 695 and 778 s. In the quicker run the tests took 407 s, and the race detector 276, with the lint beside it.
+The gate misses its aim of 480 s. On 32 cores with warm caches it took 778, 695 and 609 s. In the quickest run the tests took 344 s, and the race detector 253, with the lint beside it.
 The two cannot overlap, since the detector's load fails tests that run in real time. And [a simulated minute is not idle](commit-account.md), so it got only 5% cheaper.
 
 The product has 141,181 lines and 268 named durations, against aims of 135,000 and 250. `bab205ae` had 126,177 and 250.
