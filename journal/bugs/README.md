@@ -9,6 +9,7 @@ These are among [the known issues](../../docs/known-issues.md).
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [Gateways swing around the ring when two vaults are saturated](gateways-swing-around-the-ring.md)
 - [A record that is held back waits for two commits](held-record-waits-for-two-commits.md)
+- [Readings wait for seconds behind votes (open in part)](readings-wait-behind-votes.md)
 
 ## Not bugs, but limits
 
@@ -511,7 +512,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Openings, votes and verdicts
 
-- [Readings waited for seconds behind votes](readings-wait-behind-votes.md)
 - [Slow readings starved the votes](slow-readings-starved-the-votes.md)
 - [Another stand-in's count of tokens matched](another-models-count-matched.md)
 - [The office's archive lacked votes that missed their bundle](archive-lacks-late-votes.md)
