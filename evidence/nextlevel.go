@@ -9,15 +9,15 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file is for tests alone, and shows how to change a signed format. From level 2, a vote names the terms that it was cast under.
+// This file is for tests alone, and shows how to change a signed format. From level 3, a vote names the terms that it was cast under.
 //
 // The encoding says which form it has, so that it can be decoded with no accord. The form goes by the level of the statement's
 // own epoch, and not of the open one. So it is the same whoever checks it, and whenever, and old votes verify for ever.
 
-type voteForm struct{ terms wire.Hash } // zero at level 1
+type voteForm struct{ terms wire.Hash } // zero before level 3
 
 func formOf(a *wire.Accord, epoch uint64) voteForm {
-	if a.InForce(epoch).Level < 2 {
+	if a.InForce(epoch).Level < 3 {
 		return voteForm{}
 	}
 	return voteForm{a.At(epoch).Version()}

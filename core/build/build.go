@@ -18,7 +18,7 @@ import (
 
 // Release is the version of this source. It is written here, and not taken from a Git tag, so that a clone, a
 // shallow clone and a source archive all build the same bytes. CONTRIBUTING.md says when to change it.
-const Release = "0.2.0"
+const Release = "0.3.0"
 
 // A Level is numbered from 1.
 type Level int64

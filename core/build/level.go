@@ -3,4 +3,4 @@
 package build
 
 // Newest is this build's own level, and NewestTap its own tap level.
-const Newest, NewestTap Level = 1, 1
+const Newest, NewestTap Level = 2, 1

@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
-// This file is for tests alone, and shows how to change a stored format. From level 2, the last accepted seal is kept as
+// This file is for tests alone, and shows how to change a stored format. From level 3, the last accepted seal is kept as
 // text, in a file that an earlier build would overlook.
 //
 // The store reads either form, and writes the new one only once the level is in force. The commit point is the new file's
@@ -31,7 +31,7 @@ func readAccepted(self *node.Self) ([]byte, error) {
 func writeAccepted(self *node.Self, body []byte) error {
 	// After a start, the node knows no epoch for a moment. A store that has been converted must stay so.
 	_, err := self.Load(acceptedTextFile)
-	if disk.Classify(err) == disk.Absent && self.Level() < 2 {
+	if disk.Classify(err) == disk.Absent && self.Level() < 3 {
 		return self.Save(acceptedFile, body)
 	}
 	if err := self.Save(acceptedTextFile, base64.StdEncoding.AppendEncode(nil, body)); err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -30,12 +31,16 @@ type PlanFlags struct {
 	ReleaseTick    time.Duration `placeholder:"DURATION" help:"Set a release schedule: taps release answers only this often, at the rate of --pace, which limits signalling through them."`
 	Pace           float64       `placeholder:"TOKENS_PER_S" help:"The speed of each stream, for a release schedule (default: 50). \"tapseal up\" also holds the stand-in to it (default: no limit)."`
 	Policy         []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
+	Level          build.Level   `placeholder:"N" help:"The accord's level (default: this release's own). Give the one before if a party still runs the release before."`
 	HTTPS          bool          `name:"https" help:"Give the links and the console https addresses, which \"accord assemble\" does anyway except on loopback. \"tapseal up\" makes a certificate for them, which clients trust through D/ca.pem. Deployed nodes need --tls-cert and --tls-key."`
 }
 
 // Plan returns the plan of an accord that declares these models and this capacity, which may be zero.
 func (f PlanFlags) Plan(hosts []Host, models []wire.Model, compute wire.Compute) (Plan, error) {
-	plan := Plan{Name: f.Name, Hosts: hosts, Models: models, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
+	plan := Plan{Name: f.Name, Level: f.Level, Hosts: hosts, Models: models, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
+	if f.Level != 0 && !build.This.Levels.Has(f.Level) {
+		return plan, fmt.Errorf("--level is %d, and this release speaks only %s", f.Level, build.This.Levels)
+	}
 	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
 	plan.Policy.VolumeRequests, plan.Policy.VolumeBytes = f.VolumeRequests, f.VolumeBytes
 	plan.Policy.MaxSamples = cmp.Or(f.MaxSamples, plan.Policy.MaxSamples)

@@ -18,6 +18,7 @@ import (
 // accord, and an address for each node.
 type Plan struct {
 	Name   string
+	Level  build.Level // if zero, this build's own
 	Hosts  []Host
 	Policy wire.Policy
 	Models []wire.Model
@@ -120,7 +121,7 @@ func (p Plan) terms(assigned []Assignment) wire.Terms {
 		}
 	}
 	terms := wire.Terms{Name: p.Name, Policy: p.Policy, Models: p.Models}
-	terms.Level = build.This.Levels[0] // so that a party with the release before can take part
+	terms.Level = cmp.Or(p.Level, build.Newest)
 	if oldest := build.This.TapLevels[0]; oldest > 1 {
 		terms.TapLevel = oldest
 	}

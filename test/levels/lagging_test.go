@@ -15,7 +15,7 @@ import (
 func TestATapLagsAcrossTwoRaisesAndHoldsUpOnlyTheTapLevel(t *testing.T) {
 	longtest.Only(t)
 	path := checkout.Path("core/build/nextlevel.go")
-	third := nextLevel(t, "-overlay", longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, "= 2, 1", "= 3, 2")}))
+	third := nextLevel(t, "-overlay", longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, "= 3, 1", "= 4, 2")}))
 	c := start(t, harness.Binary(t), nextLevel(t), underLoad...)
 	second, stop := c.next, c.startLoad()
 	var others []string
@@ -25,9 +25,9 @@ func TestATapLagsAcrossTwoRaisesAndHoldsUpOnlyTheTapLevel(t *testing.T) {
 		}
 	}
 	c.install(second, others...)
-	c.raiseTerm("level = 2", "--in=30s")
+	c.raiseTerm("level = 3", "--in=30s")
 
-	// Level 1 is still in force, and the third release does not speak it.
+	// Level 2 is still in force, and the third release does not speak it.
 	for _, name := range []string{"replica-1", "vault-0", "checker-2"} {
 		c.Drain(name)
 		c.launch(name, third)
@@ -35,11 +35,11 @@ func TestATapLagsAcrossTwoRaisesAndHoldsUpOnlyTheTapLevel(t *testing.T) {
 		c.launch(name, second)
 		c.WaitReady(name)
 	}
-	c.waitLevel(2)
+	c.waitLevel(3)
 
 	c.next = third
 	c.install(third, others...)
-	for _, name := range []string{"replica-2", "vault-1", "replayer-0"} { // Their accord.toml still has level 1.
+	for _, name := range []string{"replica-2", "vault-1", "replayer-0"} { // Their accord.toml still has level 2.
 		c.Drain(name)
 		must(0, os.RemoveAll(c.Node(name).Data))
 		c.launch(name, third)
@@ -48,8 +48,8 @@ func TestATapLagsAcrossTwoRaisesAndHoldsUpOnlyTheTapLevel(t *testing.T) {
 			t.Errorf("%s has not saved the amendment, without which it could not start alone", name)
 		}
 	}
-	c.raiseTerm("level = 3")
-	c.waitLevel(3)
+	c.raiseTerm("level = 4")
+	c.waitLevel(4)
 	c.install(c.this, "tap-1")
 	_, got := c.proposeTerm("tap_level = 2")
 	c.wantRefusal(got, "tap-1")
@@ -61,13 +61,13 @@ func TestATapLagsAcrossTwoRaisesAndHoldsUpOnlyTheTapLevel(t *testing.T) {
 	bundle := filepath.Join(t.TempDir(), "bundle")
 	c.Must("export", "--epoch=1", "--out", bundle)
 	if got := harness.RunProgram(t, third, "verify", "--accord", c.firstAccord, bundle); got.Exit != 0 {
-		t.Errorf("the third release should verify evidence of level 1: %+v", got)
+		t.Errorf("the third release should verify evidence of level 2: %+v", got)
 	}
 
 	c.Drain("tap-1")
 	c.launch("tap-1", c.this)
 	harness.Eventually(t, "the earlier release to refuse", func() bool { return c.hasLogged("tap-1", "the accord has tap_level 2") })
-	if got := c.Run("status"); !strings.Contains(got.Stdout, "level 3 and tap_level 2") {
+	if got := c.Run("status"); !strings.Contains(got.Stdout, "level 4 and tap_level 2") {
 		t.Errorf("status should give both levels: %s", got.Stdout)
 	}
 }

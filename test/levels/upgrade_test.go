@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -47,8 +48,8 @@ func TestPartiesUpgradeInAnyOrderGoBackAndRaiseTheLevelWithNoFailedRequest(t *te
 
 		c.stage(random, "rolled back", this)
 		rolledBack := c.shownSince(lateTap, this)
-		if c.hasFile("office-0", "accepted-text.state") || c.hasFile("replica-0", "format-7") || c.hasSeenNewCall() {
-			t.Error("the later release used level 2 before it was raised")
+		if c.hasFile("office-0", "accepted-text.state") || c.hasFile("replica-0", "format-8") || c.hasSeenNewCall() {
+			t.Error("the later release used its own level before it was raised")
 		}
 		c.stage(random, "upgraded again", next, lateTap)
 
@@ -67,27 +68,35 @@ func TestPartiesUpgradeInAnyOrderGoBackAndRaiseTheLevelWithNoFailedRequest(t *te
 		c.install(this, lateTap) // It can restart on the earlier release, too.
 		c.WaitClosed(len(c.Epochs()) + 1)
 		c.wantNoHarm(stop())
-		c.wantLevelTwoInUse()
+		c.wantNextLevelInUse()
 		if since := c.shownSince(lateTap, this); !since.Equal(rolledBack) || !since.After(upgraded) || time.Since(upgraded) > time.Hour {
 			t.Errorf("the console dates the tap's upgrade %v, and its return %v, and after a restart %v", upgraded, rolledBack, since)
 		}
 	})
 }
 
+// The taps' level has not risen, so one tap keeps the last release to the end.
 func TestTheLastReleaseUpgradesToThisSourceAndGoesBack(t *testing.T) {
 	last := os.Getenv("TAPSEAL_UPGRADE_FROM")
-	if last == "" {
-		t.Skip("set TAPSEAL_UPGRADE_FROM to a plain build of ./cmd/tapseal at the last release's tag, which must be 0.2.0 or later")
+	if last == "" && os.Getenv("CI") == "" {
+		t.Skip("set TAPSEAL_UPGRADE_FROM to a plain build of ./cmd/tapseal at the last release, as .ci/run does")
 	}
+	this := harness.Binary(t)
 	inSomeOrders(t, func(t *testing.T, random *rand.Rand) {
-		c := start(t, last, harness.Binary(t), underLoad...)
+		c := start(t, last, this, underLoad...)
 		stop := c.startLoad()
-		c.stage(random, "upgraded", c.next)
-		c.stage(random, "rolled back", c.this)
-		c.stage(random, "upgraded again", c.next)
-		if !c.buildOf(c.this).Levels.Has(slices.Max(c.buildOf(c.next).Levels)) {
+		lateTap := fmt.Sprint("tap-", random.IntN(2))
+		c.stage(random, "upgraded", this)
+		c.stage(random, "rolled back", last)
+		c.stage(random, "upgraded again", this, lateTap)
+		if !c.buildOf(last).Levels.Has(build.Newest) {
 			c.raise()
-			c.WaitClosed(len(c.Epochs()) + 8)
+			c.crash(someReplica(random))
+			c.waitLevel(float64(build.Newest))
+			c.crash("office-0")
+			c.crash(someReplica(random))
+			c.install(last, lateTap)
+			c.WaitClosed(len(c.Epochs()) + 1)
 		}
 		c.wantNoHarm(stop())
 	})
@@ -157,11 +166,11 @@ func (c *upgrading) wantNoHarm(answers []harness.Answer) {
 }
 
 func (c *upgrading) hasSeenNewCall() bool {
-	return slices.ContainsFunc(c.Nodes("replica"), func(n cluster.Node) bool { return c.hasLogged(n.Name, "the call of level 2") })
+	return slices.ContainsFunc(c.Nodes("replica"), func(n cluster.Node) bool { return c.hasLogged(n.Name, "the call of level 3") })
 }
 
-// wantLevelTwoInUse checks that each of the three changes is in use, and that evidence of both levels verifies.
-func (c *upgrading) wantLevelTwoInUse() {
+// wantNextLevelInUse checks that each of the three changes is in use, and that evidence of both levels verifies.
+func (c *upgrading) wantNextLevelInUse() {
 	if !c.hasSeenNewCall() {
 		c.t.Error("no checker made the new call")
 	}
@@ -187,7 +196,7 @@ func (c *upgrading) wantLevelTwoInUse() {
 	}
 }
 
-const installAdvice = "the accord has level 2, and release 0.2.0 speaks only 1"
+const installAdvice = "the accord has level 3, and release " + build.Release + " speaks only 1,2"
 
 func TestNodesThatCannotFollowAreNamedAndStopIfTheLevelIsRaisedAnyway(t *testing.T) {
 	longtest.Only(t)
@@ -219,7 +228,7 @@ func TestNodesThatCannotFollowAreNamedAndStopIfTheLevelIsRaisedAnyway(t *testing
 	}
 	c.Program = c.next
 	c.WaitReady(late...)
-	harness.Eventually(t, "level 2", func() bool { return c.Metric("checker-1", "level") == 2 })
+	harness.Eventually(t, "level 3", func() bool { return c.Metric("checker-1", "level") == 3 })
 	answers := c.Chat(20)
 	c.WantClean()
 	c.WantSealed(answers...)
@@ -228,14 +237,14 @@ func TestNodesThatCannotFollowAreNamedAndStopIfTheLevelIsRaisedAnyway(t *testing
 	c.Stop("vault-0")
 	must(0, os.Remove(filepath.Join(c.Node("vault-0").Data, "amended.toml")))
 	c.launch("vault-0", c.this)
-	harness.Eventually(t, "vault-0 to refuse its folder", func() bool { return c.hasLogged("vault-0", "is a data folder of level 2") })
+	harness.Eventually(t, "vault-0 to refuse its folder", func() bool { return c.hasLogged("vault-0", "is a data folder of level 3") })
 }
 
 func TestNodesThatShareNoLevelRefuseEachOtherAndSaySo(t *testing.T) {
 	longtest.Only(t)
 	path := must(filepath.Abs("../../core/rpc/tls.go"))
 	skipped := harness.BinaryWith(t, map[string]string{
-		path: longtest.Changed(t, path, "build.This.String()", `build.Info{Version: "0.4.0", Commit: "x", Levels: build.Levels{2, 3}, TapLevels: build.Levels{1}}.String()`),
+		path: longtest.Changed(t, path, "build.This.String()", `build.Info{Version: "0.5.0", Commit: "x", Levels: build.Levels{3, 4}, TapLevels: build.Levels{1}}.String()`),
 	})
 	c := harness.Start(t, "--vaults=5")
 	c.Drain("vault-0")
@@ -246,6 +255,6 @@ func TestNodesThatShareNoLevelRefuseEachOtherAndSaySo(t *testing.T) {
 	harness.Eventually(t, "status to name the incompatible vault, and no other", func() bool {
 		result := c.Run("status", "--json")
 		lines := slices.DeleteFunc(harness.Lines[health.Line](t, result.Stdout), func(l health.Line) bool { return l.State != health.Incompatible })
-		return result.Exit == 1 && len(lines) == 1 && lines[0].Name == "vault-0" && strings.Contains(lines[0].Detail, "it speaks level 2,3")
+		return result.Exit == 1 && len(lines) == 1 && lines[0].Name == "vault-0" && strings.Contains(lines[0].Detail, "it speaks level 3,4")
 	})
 }

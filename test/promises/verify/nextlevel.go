@@ -2,7 +2,7 @@
 
 package verify
 
-// With this tag, a vote of level 2 has the top bit of its epoch set, and a hash of its terms after that.
+// With this tag, a vote of level 3 has the top bit of its epoch set, and a hash of its terms after that.
 func init() {
 	voteEpoch = func(r *reader) uint64 {
 		epoch := r.u64()

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
@@ -51,6 +52,7 @@ func New(t testing.TB, counts Counts, edits ...func(*wire.Terms)) *Cluster {
 	count := func(role wire.Role) int { return max(counts[role], least[role], 1) }
 	terms := wire.Terms{
 		Name:   "test",
+		Level:  build.Newest,
 		Policy: accord.DefaultPolicy(time.Second, 20, 10*time.Second),
 		Models: []wire.Model{Model("nano")},
 	}
