@@ -272,6 +272,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [filings](filings.md) | How is a closure made final, with several offices? | Write at a majority, read from one, and then file |
 | [one-reading](one-reading.md) | How do five readers agree on a period? | One reading, which names what it could not read |
 | [rule-sets](rule-sets.md) | How is a rule mended without changing the past? | Each seal says which rules judge its epoch |
+| [strays](strays.md) | How do probes find a bypass that serves only what taps refuse? | Some ask for that too, and are in no count |
+| [what-flows-inward](what-flows-inward.md) | How is the operator kept from learning about probes by trial? | Nothing at a tap acts on a probe, or on one checker |
 | [probes-as-customers](probes-as-customers.md) | How do probes look like customers? | They imitate the libraries' handshakes, headers and fields |
 | [quiet-budget](quiet-budget.md) | How much of the compute budget does an epoch get? | It grows with the time for which requests were open |
 | [engines-share](engines-share.md) | How much of the capacity may serving take? | A declared share, to which the operator keeps its engines |

@@ -27,7 +27,7 @@ type Status struct {
 	Published uint64
 	Drawn     uint64
 	Settled   uint64 // every challenge has its reveal fact
-	Frozen    uint64 // no more votes are taken
+	Frozen    uint64 // no more votes are taken; in a tap's answer, every challenge has its verdict
 
 	Amendments uint64 // the number of amendments
 	Released   uint64 // see [wire.Progress]

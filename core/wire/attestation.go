@@ -23,8 +23,8 @@ type Attestation struct {
 	Signed
 }
 
-// ProxiedLink returns what a checker attests, in place of a profile, once a tap's answer has come to it through a proxy.
-// The tap cannot always tell, and behind a proxy its streams need a receipt after each piece of text.
+// ProxiedLink returns what checkers of earlier releases attested, in place of a profile, of a tap behind a proxy. Ledgers
+// still hold such attestations, and nothing acts on them.
 func ProxiedLink(tap string) Hash { return sha256.Sum256([]byte(TagPrefix + "proxied\n" + tap)) }
 
 func (*Attestation) Kind() string  { return "attestation" }
@@ -82,11 +82,6 @@ func (ts Attestations) With(news ...Attestation) Attestations {
 		}
 	}
 	return all
-}
-
-// HasProxy reports whether any checker's latest word is that a tap is behind a proxy.
-func (ts Attestations) HasProxy(tap string) bool {
-	return slices.ContainsFunc(ts[ProxiedLink(tap)], func(t Attestation) bool { return t.Able })
 }
 
 // Attested reports whether two checkers have each said, at some time, that they could replay the profile. That is

@@ -55,10 +55,6 @@ func (c *checker) attest(ctx context.Context) {
 				due = append(due, t)
 			}
 		}
-		for _, t := range c.paths.corrections(*known, c.self.Name) {
-			c.self.Sign(t)
-			due = append(due, t)
-		}
 		if len(due) > 0 {
 			c.submitAttestations(ctx, due)
 		}

@@ -2,13 +2,16 @@ package checker
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -35,7 +39,7 @@ const certificatesFile = "certificates"
 
 const (
 	confirmEvery = 10 * time.Second
-	keysPerTap   = 16 // Beyond that the oldest is forgotten, until a probe sees it again.
+	keysPerTap   = 16 // Beyond that the oldest is forgotten, until a probe sees it again. Each round asks a tap about this many.
 )
 
 // tapCertificates has the keys that each tap has confirmed, and not since denied. To lose them only leaves a bypass
@@ -46,8 +50,11 @@ type tapCertificates struct {
 	mu      sleep.Mutex // held while the file is written
 	served  []servedKey // oldest first
 	unsaved bool
-	proxies map[servedKey]bool // those of served that are declared as a proxy's; it is only in memory
-	asked   map[string]bool    // the taps that this process has asked about a key in seen, whether or not they answered
+
+	// proxies has the keys about which each tap was last asked, and whether they are declared as a proxy's. It is only in memory.
+	proxies map[servedKey]bool
+
+	starting sync.WaitGroup // is done once the taps have been asked about the keys in the file, which may since have been replaced
 
 	// seen has the keys under which links have answered, on connections that no tap signed, since the taps were last
 	// asked. Each has a channel that is closed once its tap has been.
@@ -67,7 +74,7 @@ func (t *tapCertificates) code(c *canon.Coder) {
 }
 
 func loadTapCertificates(self *node.Self) *tapCertificates {
-	t := &tapCertificates{self: self, proxies: map[servedKey]bool{}, asked: map[string]bool{}, seen: map[servedKey]chan struct{}{}}
+	t := &tapCertificates{self: self, proxies: map[servedKey]bool{}, seen: map[servedKey]chan struct{}{}}
 	body, err := self.Load(certificatesFile)
 	if !errors.Is(err, fs.ErrNotExist) && canon.Decode(body, t.code) != nil {
 		t.served, t.unsaved = nil, true
@@ -94,45 +101,72 @@ func (t *tapCertificates) see(tap string, key wire.Hash) <-chan struct{} {
 	return t.seen[s]
 }
 
-// confirm asks the taps about their keys, until ctx ends. It keeps its own time, so as not to give a probe away.
+// confirm asks every tap that has an https link about its keys, until ctx ends. The caller has added one to t.starting.
+//
+// The operator may watch the tap's wire. So the calls' times, number and sizes are the same whatever probes have seen. It could
+// otherwise take one client's connection through a proxy with a new key, and see by the next questions whether that was a probe.
 func (t *tapCertificates) confirm(ctx context.Context) {
-	for sleep.For(ctx, confirmEvery) {
-		seen, byTap := t.takeQuestions()
+	started := sync.OnceFunc(t.starting.Done)
+	defer started()
+	for ctx.Err() == nil {
+		next := time.Now().Add(confirmEvery)
+		seen, answers := t.takeQuestions()
+		byTap := map[string][]*keyAnswer{}
+		for _, answer := range answers {
+			byTap[answer.tap] = append(byTap[answer.tap], answer)
+		}
 		var asking sync.WaitGroup
-		for tap, keys := range byTap {
-			asking.Go(func() { t.ask(ctx, tap, keys) })
+		for tap, answers := range byTap {
+			asking.Go(func() { t.ask(ctx, tap, answers) })
 		}
 		asking.Wait()
+		t.record(answers)
 		for _, asked := range seen {
 			close(asked)
 		}
+		started()
+		sleep.For(ctx, time.Until(next))
 	}
 }
 
-// takeQuestions empties t.seen, and returns it with the keys to ask each tap about. Those include its earlier ones, so
-// that a key which was stolen and replaced is soon forgotten. A tap with one key and no proxy is asked nothing.
-func (t *tapCertificates) takeQuestions() (seen map[servedKey]chan struct{}, byTap map[string][]wire.Hash) {
+// A keyAnswer is what a tap says of a key.
+type keyAnswer struct {
+	servedKey
+	given, own, proxy bool
+}
+
+// takeQuestions empties t.seen, and returns it with keysPerTap questions for each tap, which have yet to be answered. They are
+// about its new keys, and its earlier ones, so that a key which was stolen and replaced is soon forgotten. Random keys fill the rest.
+func (t *tapCertificates) takeQuestions() (seen map[servedKey]chan struct{}, questions []*keyAnswer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	seen, t.seen, byTap = t.seen, map[servedKey]chan struct{}{}, map[string][]wire.Hash{}
-	proxied := map[string]bool{}
-	for _, s := range t.served {
-		byTap[s.tap] = append(byTap[s.tap], s.key)
-	}
-	for s := range seen {
-		proxied[s.tap], t.asked[s.tap] = true, true
-		if !slices.Contains(byTap[s.tap], s.key) {
-			byTap[s.tap] = append(byTap[s.tap], s.key)
+	seen, t.seen = t.seen, map[servedKey]chan struct{}{}
+	known := slices.AppendSeq(slices.Clone(t.served), maps.Keys(seen))
+	rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
+	directory := t.self.Accord().Directory()
+	for _, tap := range directory.NamesSince(wire.Tap, t.self.Epoch()) {
+		if n, _ := directory.Node(tap); !strings.HasPrefix(n.Public, "https:") {
+			continue
+		}
+		keys := map[wire.Hash]bool{}
+		for _, s := range known {
+			if s.tap == tap && len(keys) < keysPerTap {
+				keys[s.key] = true
+			}
+		}
+		for len(keys) < keysPerTap {
+			keys[sha256.Sum256([]byte(cryptorand.Text()))] = true
+		}
+		for key := range keys {
+			questions = append(questions, &keyAnswer{servedKey: servedKey{tap, key}})
 		}
 	}
-	maps.DeleteFunc(byTap, func(tap string, keys []wire.Hash) bool { return len(keys) == 1 && !proxied[tap] })
-	return seen, byTap
+	return seen, questions
 }
 
-// ask records what a tap says of some keys. The call is pinned to the accord's keys, so no forger can answer. A tap
-// that is silent keeps its keys, since that is when a bypass is likeliest.
-func (t *tapCertificates) ask(ctx context.Context, tap string, keys []wire.Hash) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(keys))*rpc.AnswerTimeout)
+// ask fills in a tap's answers. The calls are pinned to the accord's keys, so no forger can answer.
+func (t *tapCertificates) ask(ctx context.Context, tap string, answers []*keyAnswer) {
+	ctx, cancel := context.WithTimeout(ctx, 2*rpc.AnswerTimeout)
 	defer cancel()
 	conn := t.self.RPC.DialNew(tap) // A shared one would dial for ever, if a firewall keeps checkers from the tap.
 	defer conn.Close()
@@ -141,52 +175,57 @@ func (t *tapCertificates) ask(ctx context.Context, tap string, keys []wire.Hash)
 		reply, err := healthpb.NewHealthClient(conn).Check(ctx, question)
 		return reply.GetStatus() == healthpb.HealthCheckResponse_SERVING, err
 	}
-	for _, key := range keys {
-		proxy, err := says(wire.ProxyQuestion, key)
-		confirmed := proxy
-		if err == nil && !proxy {
-			confirmed, err = says(wire.CertificateQuestion, key)
-		}
-		if err != nil {
-			return
-		}
-		t.record(servedKey{tap, key}, confirmed, proxy)
-	}
+	parallel.Each(answers, func(_ int, a *keyAnswer) {
+		var errs [2]error
+		a.proxy, errs[0] = says(wire.ProxyQuestion, a.key)
+		a.own, errs[1] = says(wire.CertificateQuestion, a.key)
+		a.given = errors.Join(errs[:]...) == nil
+	})
 }
 
-// record takes a tap's answer about a key.
-func (t *tapCertificates) record(s servedKey, confirmed, proxy bool) {
+// record takes one round's answers. A tap that is silent keeps its keys, since that is when a bypass is likeliest. But a key that
+// one tap has given up may be stolen, so it goes for all but those that confirm it now.
+func (t *tapCertificates) record(answers []*keyAnswer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	served := slices.Clone(t.served)
-	if !confirmed {
-		served = slices.DeleteFunc(served, func(held servedKey) bool { return held == s })
-	} else if !slices.Contains(served, s) {
-		others := slices.DeleteFunc(slices.Clone(served), func(held servedKey) bool { return held.tap != s.tap })
+	served, proxies := slices.Clone(t.served), map[servedKey]bool{}
+	for _, a := range answers {
+		proxies[a.servedKey] = a.given && a.proxy || !a.given && t.proxies[a.servedKey]
+		if a.given && !a.own && !a.proxy && slices.Contains(t.served, a.servedKey) {
+			served = slices.DeleteFunc(served, func(held servedKey) bool { return held.key == a.key })
+		}
+	}
+	for _, a := range answers {
+		if !a.given || !a.own && !a.proxy || slices.Contains(served, a.servedKey) {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(served), func(held servedKey) bool { return held.tap != a.tap })
 		if len(others) >= keysPerTap {
 			served = slices.DeleteFunc(served, func(held servedKey) bool { return held == others[0] })
 		}
-		served = append(served, s)
+		served = append(served, a.servedKey)
 	}
-	t.proxies[s] = proxy
+	t.proxies = proxies
 	t.keep(served)
 }
 
 // note records that a tap has signed a connection under a key. A new one replaces all its others, since the checker may
-// have no way to ask about those.
+// have no way to ask about those. Its own former key may be stolen, so that goes for the other taps too, until they confirm it again.
 func (t *tapCertificates) note(tap string, key wire.Hash) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	served := t.served
 	if s := (servedKey{tap, key}); !slices.Contains(served, s) {
-		served = append(slices.DeleteFunc(slices.Clone(served), func(held servedKey) bool { return held.tap == tap }), s)
+		served = append(slices.DeleteFunc(slices.Clone(served), func(held servedKey) bool {
+			replaced := servedKey{tap, held.key}
+			return slices.Contains(t.served, replaced) && (held.tap == tap || !t.proxies[replaced])
+		}), s)
 	}
 	t.keep(served)
 }
 
 // keep replaces the confirmed keys, and saves them if need be. The caller holds t.mu.
 func (t *tapCertificates) keep(served []servedKey) {
-	maps.DeleteFunc(t.proxies, func(s servedKey, proxy bool) bool { return !proxy || !slices.Contains(served, s) })
 	if !t.unsaved && slices.Equal(served, t.served) {
 		return
 	}
@@ -198,18 +237,29 @@ func (t *tapCertificates) keep(served []servedKey) {
 	t.unsaved = err != nil
 }
 
-// isProxy reports whether a tap has said that a key is that of a proxy in front of it.
-func (t *tapCertificates) isProxy(tap string, key wire.Hash) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.proxies[servedKey{tap, key}]
+// isProxy reports whether a tap says that a key is that of a proxy in front of it. If the key is new, it waits until the
+// tap has been asked.
+func (t *tapCertificates) isProxy(ctx context.Context, tap string, key wire.Hash) bool {
+	answer := func() (proxy, asked bool) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		proxy, asked = t.proxies[servedKey{tap, key}]
+		return proxy, asked
+	}
+	t.starting.Wait()
+	if _, asked := answer(); !asked {
+		t.awaitAnswer(ctx, tap, key)
+	}
+	proxy, _ := answer()
+	return proxy
 }
 
-// hasAsked reports whether this process has had a chance to learn of a tap's proxies.
-func (t *tapCertificates) hasAsked(tap string) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.asked[tap]
+// awaitAnswer waits until a tap has been asked about a key.
+func (t *tapCertificates) awaitAnswer(ctx context.Context, tap string, key wire.Hash) {
+	select {
+	case <-t.see(tap, key):
+	case <-ctx.Done():
+	}
 }
 
 // couldConvict reports whether a bypass would have been proved where a tap's link, at the given URL, gave a receipt. If
@@ -218,10 +268,7 @@ func (t *tapCertificates) couldConvict(ctx context.Context, tap, link string, ke
 	if key == (wire.Hash{}) || t.blame(link, key) == evidence.ProbeBypass {
 		return true
 	}
-	select {
-	case <-t.see(tap, key):
-	case <-ctx.Done():
-	}
+	t.awaitAnswer(ctx, tap, key)
 	return t.blame(link, key) == evidence.ProbeBypass
 }
 

@@ -110,7 +110,6 @@ type checker struct {
 	archived  archiveWatch
 	votes     chan *evidence.Vote // signed votes that wait for submit
 
-	paths        *linkPaths                        // the prober's
 	attestations atomic.Pointer[wire.Attestations] // of all the checkers; nil until the ledger has answered
 
 	taken, waiting, heldBytes atomic.Int64
@@ -139,7 +138,8 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		return err
 	}
 	probes := newProber(self, c.ledger, templates)
-	probes.servable, c.paths = c.servableModels, &probes.sender.paths
+	probes.servable = c.servableModels
+	probes.warnOfRefusedLines()
 	if err := probes.loadRoster(o.Roster); err != nil {
 		return err
 	}

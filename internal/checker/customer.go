@@ -129,7 +129,9 @@ func (c *customer) RoundTrip(r *http.Request) (*http.Response, error) {
 		if c.inHTTP2 {
 			transport = c.http2
 		}
-		try.Body = io.NopCloser(bytes.NewReader(body))
+		if r.Method != http.MethodGet {
+			try.Body = io.NopCloser(bytes.NewReader(body))
+		}
 		response, err := transport.RoundTrip(&try)
 		if err == nil {
 			response.TLS = conn.state

@@ -30,7 +30,7 @@ func unendedStreams(t testing.TB) (all []probeResult) {
 		{completionsAPI, `"prompt":["a","b"],"logprobs":1`, []string{token + end, token}},
 		{messagesAPI, messages, []string{call, ""}},
 	} {
-		x := probeResult{api: c.api, status: 200, begun: true, err: io.ErrUnexpectedEOF}
+		x := probeResult{status: 200, begun: true, err: io.ErrUnexpectedEOF}
 		x.request = []byte(`{"model":"nano","max_tokens":9,"stream":true,` + c.members + "}")
 		q, err := c.api.parse(x.request)
 		if err != nil {

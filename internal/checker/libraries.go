@@ -130,7 +130,11 @@ func (l *library) arrange(r *http.Request, body []byte) *libraryRequest {
 	}
 	listed := take(strings.Split(l.head, "\n"))
 	length := slices.IndexFunc(listed, func(h header) bool { return strings.EqualFold(h.name, "Content-Length") })
-	return &libraryRequest{r.Method, r.URL.RequestURI(), slices.Insert(listed, length, take(slices.Sorted(maps.Keys(left)))...), body}
+	unlisted := take(slices.Sorted(maps.Keys(left)))
+	if r.Method == http.MethodGet {
+		listed = slices.Delete(listed, length, length+1)
+	}
+	return &libraryRequest{r.Method, r.URL.RequestURI(), slices.Insert(listed, length, unlisted...), body}
 }
 
 func (r *libraryRequest) inHTTP1() []byte {

@@ -69,16 +69,7 @@ var bulkyTasks = []string{`"n":2`, `"logprobs":true`, `"logprobs":0`, `"logprobs
 // addOptions adds some options to a request, of those that a tap takes for the API and the model.
 func (api probeAPI) addOptions(request map[string]any, m *wire.Model, short bool) {
 	add := func(option string) {
-		var members map[string]json.RawMessage
-		option = strings.ReplaceAll(option, "WORD", randomWords(1))
-		if before, after, found := strings.Cut(option, "IMAGE"); found {
-			option = before + randomImage() + after
-		}
-		json.Unmarshal([]byte("{"+option+"}"), &members)
-		tried := maps.Clone(request)
-		for name, value := range members {
-			tried[name] = value
-		}
+		tried := withOption(request, option)
 		if q, err := api.parse(inAnyOrder(tried)); err == nil && q.CheckFeatures(m) == nil {
 			maps.Copy(request, tried)
 		}
@@ -91,6 +82,21 @@ func (api probeAPI) addOptions(request map[string]any, m *wire.Model, short bool
 	} else if rand.N(2) == 0 {
 		add(tasks[rand.N(len(tasks))])
 	}
+}
+
+// withOption returns a copy of a request that also has an option.
+func withOption(request map[string]any, option string) map[string]any {
+	var members map[string]json.RawMessage
+	option = strings.ReplaceAll(option, "WORD", randomWords(1))
+	if before, after, found := strings.Cut(option, "IMAGE"); found {
+		option = before + randomImage() + after
+	}
+	json.Unmarshal([]byte("{"+option+"}"), &members)
+	request = maps.Clone(request)
+	for name, value := range members {
+		request[name] = value
+	}
+	return request
 }
 
 // inAnyOrder returns a request as JSON. Few clients but Go's sort the members.

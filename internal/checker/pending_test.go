@@ -1,8 +1,6 @@
 package checker
 
 import (
-	"net/http"
-	"slices"
 	"testing"
 	"time"
 
@@ -29,18 +27,5 @@ func TestProbesKeepTheirSizeUntilNewTermsAreInForce(t *testing.T) {
 	self.SetSealed(a.LastAmendment().From)
 	if after := longest(); before < after+300 {
 		t.Errorf("probes have up to %d bytes under the first terms, and %d under the new", before, after)
-	}
-}
-
-func TestAProxyIsNotedInFrontOfATapThatIsDueToRetire(t *testing.T) {
-	c := nodetest.New(t, nodetest.Counts{wire.Tap: 2})
-	tap, _ := c.Accord.Own().Node("tap-0")
-	a := c.Amend(func(terms *wire.Terms) {
-		terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == tap.Name })
-	})
-	s := &sender{accord: func() *wire.Accord { return a }}
-	s.noteProxy(tap.Public, &http.Response{StatusCode: http.StatusOK})
-	if due := s.paths.corrections(nil, "checker-0"); len(due) != 1 || due[0].Profile != wire.ProxiedLink(tap.Name) {
-		t.Errorf("the checker would attest %+v", due)
 	}
 }

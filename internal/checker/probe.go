@@ -9,7 +9,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -93,7 +92,7 @@ func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *pr
 			DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(self.Machine), ForceAttemptHTTP2: true,
 			MaxResponseHeaderBytes: probeCost,
 		}},
-		sent: self.CounterBy("found", "checker_probes_total", "Probes, by what they found.", "interrupted",
+		sent: self.CounterBy("found", "checker_probes_total", "Probes, by what they found.", "interrupted", "refused",
 			string(receipted), string(rerouted), string(dark), string(unreceipted), string(odd), string(broken)),
 	}
 	self.Gauge("checker_links_failing_probes", "Links whose tap the replicas hear, but from which most probes get no receipt.", p.counters.failingLinks)
@@ -116,6 +115,7 @@ func (p *prober) run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { p.watch(ctx) })
+	p.certificates.starting.Add(1)
 	wg.Go(func() { p.certificates.confirm(ctx) })
 	reporting := make(chan struct{})
 	wg.Go(func() { p.report(ctx, func() { close(reporting) }) })
@@ -141,7 +141,10 @@ func (p *prober) run(ctx context.Context) {
 		}
 		wg.Go(func() { p.probe(ctx, link) })
 		if !link.Gap && p.counters.record(link.Tap).missed { // That probe repeats a form that failed, so try the others too.
-			wg.Go(func() { p.probeWith(ctx, link, randomForm(), false) })
+			wg.Go(func() { p.probeWith(ctx, link, p.template(a, randomForm()), false) })
+		}
+		if rand.N(probesPerStray) == 0 {
+			wg.Go(func() { p.stray(ctx, link) })
 		}
 	}
 }
@@ -223,7 +226,7 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 	} else if waiting, length := last.longestUnanswered(); length > probeTimeout && rand.N(4) > 0 {
 		form = waiting // so that chance does not leave it unanswered for too long
 	}
-	p.probeWith(ctx, link, form, true)
+	p.probeWith(ctx, link, p.template(p.self.Accord(), form), true)
 }
 
 // template returns a request of the given form, which suits the terms that are in force.
@@ -231,119 +234,13 @@ func (p *prober) template(a *wire.Accord, form probeForm) probeTemplate {
 	return pickTemplate(p.templates, form, a.At(p.self.Epoch()), p.models(a))
 }
 
-// probeWith is like probe, for a request of the given form. Unless counts is true, it only looks for a bypass.
-func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm, counts bool) {
-	a := p.self.Accord()
-	template := p.template(a, form)
-	if counts {
-		p.counters.asked(link.Tap, template.form)
-	}
-	// Customers' libraries try again after most failures, and say so. A bypass could otherwise serve only those tries.
-	// No number of tries is the last, and only the first is counted.
-	for n := 0; p.try(ctx, link, template, n, counts && n == 0) && rand.N(3) > 0; n++ {
-		sleep.For(ctx, time.Second) // a tap's Retry-After
-	}
-}
-
-// try sends a probe's request once, after so many tries that failed. It reports whether a customer's library would send it again.
-func (p *prober) try(ctx context.Context, link quorum.Link, template probeTemplate, failed int, counts bool) (again bool) {
-	a, policy := p.self.Accord(), p.self.Policy()
-	tap, ok := a.Directory().Node(link.Tap)
-	if !ok {
-		return false
-	}
-	var counted atomic.Pointer[report]
-	trace := &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { counted.Store(p.counters.delivered(time.Now())) },
-	}
-	sent, wasLive := time.Now(), p.links.Load().live(link.Tap)
-	report, answered, end := p.counters.begin(sent)
-	defer end()
-	timeout := max(a.Limits().MaxAge.Duration, clientTimeout) + probeTimeout // A tap ends every exchange sooner.
-	var outwaited atomic.Bool                                                // The tap was still running when the probe had taken probeTimeout.
-	slow := time.AfterFunc(probeTimeout, func() { outwaited.Store(wasLive && p.links.Load().live(link.Tap)) })
-	customer, giveBack := p.customers.take(p.sender.transport.(*http.Transport), tap.Public, template, policy.Epoch.Duration)
-	template.customer, template.Headers = customer, customer.headers
-	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template.retried(failed), timeout)
-	giveBack()
-	slow.Stop()
-	refused := x.status == http.StatusTooManyRequests
-	if refused {
-		p.counters.turnedAway(counted.Load())
-	}
-	took, after := time.Since(sent), p.links.Load()
-	found, release, ok := p.classify(ctx, a, link.Tap, x, sent)
-	if !ok || ctx.Err() != nil {
-		return false
-	}
-	p.notePath(link.Tap, x, release)
-	if found == dark && x.status == http.StatusOK && x.answerSize() > 0 {
-		p.sent("interrupted")
-	} else {
-		p.sent(string(found))
-	}
-
-	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
-	// But a link could hold the probes that it dislikes until its next gap.
-	live, tested := wasLive && after.live(link.Tap), found == receipted
-	if tested {
-		answered()
-		tested = p.certificates.couldConvict(ctx, link.Tap, tap.Public, x.certificateKey)
-	}
-	if tested && !counts && p.counters.isCrowdedOut(link.Tap) {
-		p.counters.gotThrough(link.Tap, time.Now())
-	}
-	if tested {
-		p.counters.gotReceipt(link.Tap, time.Now())
-	}
-	if counts && live && refused && found == dark {
-		counts, tested = p.judgeRefusal(ctx, link, x)
-	}
-	if counts && live && !tested && found == dark && x.answerSize() == 0 && p.isDraining(ctx, link) {
-		counts = false
-	}
-	if counts && tested && found != receipted {
-		excused := evidence.LinkProbes{Sent: 1, Excused: 1}
-		p.counters.countAs(link.Tap, template.form, excused, policy.Silence.Duration, time.Now())
-	} else if counts && found != rerouted && (tested || live || outwaited.Load()) {
-		log := p.counters.count(link.Tap, template.form, tested, policy.Silence.Duration, time.Now())
-		if log && found == dark {
-			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
-		} else if log && found == receipted && !tested {
-			p.self.Log.Warn("a link answers under a certificate that its tap does not confirm: a proxy's must be in the "+
-				"tap's --proxy-cert, and this checker must reach the tap's addr", "tap", link.Tap, "url", tap.Public)
-		}
-	}
-	wait := period{sent, sent.Add(took)}
-	held := found == dark && !x.reachedTap(a) && (outwaited.Load() || live && took > policy.Probe.Duration)
-	switch {
-	case found == broken && (link.Gap || after.inGap(link.Tap)):
-		found = odd
-	case held && (took >= timeout || p.counters.waitedInVain(link.Tap, wait, policy)):
-		found = broken
-	}
-	if release != nil {
-		found, ok = p.checkRecord(ctx, link.Tap, release, found, wait)
-		if !ok {
-			p.counters.sighted(link.Tap, evidence.ProbeOdd, report, time.Now())
-			return false
-		}
-	}
-	p.testify(ctx, link, tap.Public, x, found, report)
-	return x.wouldBeRetried() && (x.connected || !link.Gap) // A closed port in a gap is probed often enough.
-}
-
-// notePath records what a probe showed of the way to a tap. release is that of its valid receipt, or nil.
-func (p *prober) notePath(tap string, x probeResult, release *wire.Release) {
+// notePath records what a probe showed of the way to a tap.
+func (p *prober) notePath(tap string, x probeResult) {
 	switch {
 	case x.reachedTap(p.self.Accord()):
 		p.certificates.note(x.signed.Signer, x.certificateKey)
-		p.sender.paths.note(x.signed.Signer, true, time.Now())
 	case x.certificateKey != wire.Hash{}:
 		p.certificates.see(tap, x.certificateKey)
-		if release != nil && x.signed == nil { // A proxy may have failed over.
-			p.sender.paths.note(release.Lane.Tap, false, time.Now())
-		}
 	}
 }
 
@@ -377,6 +274,7 @@ func (p *prober) testify(ctx context.Context, link quorum.Link, url string, x pr
 	switch {
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
+		p.certificates.starting.Wait()
 		fact.Outcome = p.certificates.blame(url, x.certificateKey)
 		p.counters.sighted(link.Tap, fact.Outcome, report, time.Now())
 		p.retry(ctx, keptBypasses, save)
@@ -388,7 +286,7 @@ func (p *prober) testify(ctx context.Context, link quorum.Link, url string, x pr
 	case found == broken:
 		p.self.Log.Warn("a probe's answer broke off before its receipt", "tap", link.Tap, "error", x.failure())
 		p.counters.broke(link.Tap, report, x.firstBytes, time.Now())
-	case found == dark && link.Gap && p.couldSeeBypass(link.Tap, x):
+	case found == dark && link.Gap && !x.stray && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = evidence.ProbeDark
 		save() // dark probes are only counted, so this one is not worth retrying
 	}

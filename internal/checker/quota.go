@@ -17,8 +17,7 @@ import (
 //  2. A declared proxy, or anybody over plain HTTP. It is excused as often as the tap's own totals bear it out.
 //  3. Anybody else. The probe has failed.
 //
-// Until a process has first asked the tap about its proxies, it cannot tell 2 from 3, and the probe does not count. That
-// is once for each link, and not for each key, or a front could go uncounted by changing its key.
+// Only the tap can tell 2 from 3. So a probe that was refused under a new key is counted once the tap has been asked about that key.
 
 // refusalsPerReceipt is how many refused probes may count as tests after each one that got a receipt. So refusals alone
 // never show that a link is recorded.
@@ -31,8 +30,8 @@ func (p *prober) judgeRefusal(ctx context.Context, link quorum.Link, x probeResu
 		if x.signed.Signer != link.Tap { // As after a failover, it says nothing about this link.
 			return false, false
 		}
-	case x.certificateKey != wire.Hash{} && !p.certificates.isProxy(link.Tap, x.certificateKey):
-		return p.certificates.hasAsked(link.Tap), false
+	case x.certificateKey != wire.Hash{} && !p.certificates.isProxy(ctx, link.Tap, x.certificateKey):
+		return ctx.Err() == nil, false
 	default:
 		head, err := p.ledger.Head(ctx, wire.LaneID{Tap: link.Tap, Number: link.Lane})
 		if err != nil {
@@ -75,7 +74,7 @@ func (c *probeCounters) gotThrough(tap string, now time.Time) {
 	c.addProbe(tap, evidence.LinkProbes{Sent: 1, Receipted: 1}, now)
 }
 
-// refusedShare returns the share of requests that a tap has turned away for its quota or its rate, since the head of
+// refusedShare returns the share of requests that a tap has answered with 429, since the head of
 // the last call that had a result. There is none unless it has admitted some, since refusals alone prove no coverage.
 func (c *probeCounters) refusedShare(head wire.Head) (share float64, ok bool) {
 	c.mu.Lock()
@@ -89,16 +88,15 @@ func (c *probeCounters) refusedShare(head wire.Head) (share float64, ok bool) {
 		return 0, false
 	}
 	l.head = head
-	refused := head.Counters.TurnedAway[wire.ByClient] - before.TurnedAway[wire.ByClient]
-	return float64(refused) / float64(refused+max(1, clientsServed(&head.Counters)-clientsServed(&before))), true
+	refused, others := outcomes(&head.Counters)
+	refusedBefore, othersBefore := outcomes(&before)
+	refused -= refusedBefore
+	return float64(refused) / float64(refused+max(1, others-othersBefore)), true
 }
 
-// clientsServed counts the clients' requests that the operator has begun to answer, or has refused. Admitted would count
-// the seeds of idle work too.
-func clientsServed(c *wire.Counters) uint64 {
-	n := c.Begun
-	for _, refused := range c.Refused {
-		n += refused
-	}
-	return n
+// outcomes counts the clients' requests that may have got 429, from the tap or the operator, and the others that the operator
+// has begun to answer, or has refused. Admitted would count the seeds of idle work too.
+func outcomes(c *wire.Counters) (tooMany, others uint64) {
+	return c.TurnedAway[wire.ByClient] + c.TurnedAway[wire.ByInput] + c.Shed + c.Refused[wire.ByInput],
+		c.Begun + c.Refused[wire.ByOperator] + c.Refused[wire.ByClient] + c.Refused[wire.ByTap]
 }

@@ -329,7 +329,7 @@ func (c *probeCounters) delivered(now time.Time) *report {
 	return c.open
 }
 
-// turnedAway reverses delivered, for a probe that a busy link has refused. It became no exchange, so it must not
+// turnedAway reverses delivered, for a probe that a link has refused, or that asked no model. It became no exchange, so it must not
 // account for a customer's. An operator that fakes the refusal gains no more than by sending a request of its own.
 func (c *probeCounters) turnedAway(counted *report) {
 	c.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -45,8 +46,8 @@ func (s sighting) mayBeUnrecorded() bool { return s == unreceipted || s == odd |
 // examine classifies the result. If the response has a valid receipt from any tap, examine also
 // returns the receipt's release, which is the part that the tap signed.
 func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Release) {
-	if _, err := x.api.parse(x.request); err != nil {
-		return dark, nil // the checker's own fault
+	if x.elsewhere && len(x.request) == 0 { // It asked only for the list of models.
+		return dark, nil
 	}
 	outputs, ended, streamed := readLeniently(x.response)
 	output := outputs > 0
@@ -66,7 +67,9 @@ func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Releas
 		return unreceipted, nil
 	case x.reachedTap(a):
 		return dark, nil
-	case x.garbled() || x.status/100 == 3:
+	case x.elsewhere && !output && !x.mayBeOfAnotherAPI():
+		return dark, nil
+	case x.garbled() || x.status/100 == 3 || x.status == http.StatusSwitchingProtocols:
 		return odd, nil
 	case !output && (x.status >= 400 || x.keptAlive && isRefusal(x.response)): // No client takes that for an answer.
 		return dark, nil
@@ -77,6 +80,15 @@ func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Releas
 	}
 	return odd, nil
 }
+
+// mayBeOfAnotherAPI reports whether the response from a path that no tap serves may be some other kind of model's output, such as speech
+// or a picture. A proxy may have web pages and redirects of its own there.
+func (x probeResult) mayBeOfAnotherAPI() bool {
+	return x.status/100 == 2 && !bytes.HasPrefix(bytes.TrimSpace(x.response), []byte("<"))
+}
+
+// streams reports whether the request asks for a stream.
+func (x probeResult) streams() bool { return decodeObject(x.request)["stream"] == true }
 
 // isRefusal reports whether a stream has nothing but an error event. That is how a tap refuses after a keep-alive.
 func isRefusal(stream []byte) bool {
@@ -98,7 +110,7 @@ func (x probeResult) brokeOff() bool {
 	if x.status != 200 || len(x.response) == 0 || x.err == nil || x.abandoned() {
 		return false
 	}
-	if q, _ := x.api.parse(x.request); !q.Stream {
+	if !x.streams() {
 		_, err := evidence.ParseReceipt(x.receipt)
 		return err == nil && x.response[0] == '{'
 	}
@@ -122,7 +134,7 @@ var deltaTexts = []string{"text", "thinking", "partial_json"}
 
 // answerSize returns a number that rises as an answer grows. Padding does not count.
 func (x probeResult) answerSize() int {
-	if q, err := x.api.parse(x.request); err == nil && !q.Stream && x.receipt != "" {
+	if x.receipt != "" && !x.streams() {
 		if json.Valid(x.response) {
 			return 0
 		}

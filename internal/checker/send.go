@@ -2,7 +2,6 @@ package checker
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -14,7 +13,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"regexp"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -58,13 +56,13 @@ var (
 
 // A probeResult is a request to a link, and as much of a response as came.
 type probeResult struct {
-	api               probeAPI
 	request, response []byte
 	receipt           string           // from the header
 	status            int              // of the response, or 0
 	connected         bool             // something took the connection
 	begun             bool             // the link sent something
-	toldToRetry       bool             // by a header that customers' libraries obey
+	header            http.Header      // of the response
+	stray, elsewhere  bool             // see [probeTemplate]
 	keptAlive         bool             // keep-alives came before the response, which does not have them
 	firstBytes        time.Time        // when the body began
 	signed            *wire.Connection // the response's statement about this very connection, unverified; or nil
@@ -80,13 +78,6 @@ func (x probeResult) garbled() bool {
 // abandoned reports whether the checker hung up. A customer who waited longer might have got more.
 func (x probeResult) abandoned() bool {
 	return errors.Is(x.err, errStalled) || errors.Is(x.err, errNoRoom) || errors.Is(x.err, context.DeadlineExceeded)
-}
-
-// wouldBeRetried reports whether OpenAI's and Anthropic's libraries would send the request again.
-func (x probeResult) wouldBeRetried() bool {
-	statuses := []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}
-	return slices.Contains(statuses, x.status) || x.status >= 500 || x.status >= 400 && x.toldToRetry ||
-		x.err != nil && !errors.Is(x.err, errNoRoom)
 }
 
 // failure says why a probe got no receipt, in text that is safe to log.
@@ -131,10 +122,9 @@ type sender struct {
 	transport http.RoundTripper
 	accord    func() *wire.Accord
 	held      atomic.Int64 // of sendingBytes
-	paths     linkPaths
 }
 
-// send posts a template's request to the link at the given URL. It waits for the answer for as long as timeout, if
+// send sends a template's request to the link at the given URL. It waits for the answer for as long as timeout, if
 // there is room.
 func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout time.Duration) (x probeResult) {
 	ctx, stop := context.WithTimeout(ctx, timeout)
@@ -173,15 +163,11 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 		}
 	}()
 
-	x.request, x.api = d.Body, d.api
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+probePaths[d.api], bytes.NewReader(d.Body))
+	x.request, x.stray, x.elsewhere = d.Body, d.stray, d.dialect() == nil
+	r, err := d.request(ctx, link)
 	if err != nil {
 		x.err = err
 		return x
-	}
-	r.Header.Set("Content-Type", "application/json")
-	for name, value := range d.Headers {
-		r.Header.Set(name, value)
 	}
 	transport := s.transport
 	if d.customer != nil {
@@ -195,10 +181,10 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	}
 	defer response.Body.Close()
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
-	x.signed, x.toldToRetry = cmp.Or(d.customer, new(customer)).statementOn(response, conn.Load()), response.Header.Get("X-Should-Retry") == "true"
+	x.signed, x.header = cmp.Or(d.customer, new(customer)).statementOn(response, conn.Load()), response.Header
 	x.certificateKey = certificateKey(response.TLS)
-	if x.signed == nil && response.TLS != nil {
-		s.noteProxy(link, response)
+	if x.status == http.StatusSwitchingProtocols { // What follows is no body, and may never end.
+		return x
 	}
 	var received atomic.Pointer[[]byte]
 	received.Store(new([]byte))
@@ -224,20 +210,6 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 		x.err = errOldHTTP
 	}
 	return x
-}
-
-// noteProxy notes which taps may be behind a response over TLS, on a connection that none has signed. It cannot wait
-// for a receipt to say so, since this very stream needs interim ones.
-func (s *sender) noteProxy(link string, response *http.Response) {
-	a := s.accord()
-	if stated := statedConnection(response); stated != nil && stated.Verify(a) == nil {
-		s.paths.note(stated.Signer, false, time.Now())
-	}
-	for _, tap := range a.Directory().NamesSince(wire.Tap, 0) { // A proxy may drop that statement, or have had it in an earlier response.
-		if n, _ := a.Directory().Node(tap); n.Public == link && response.StatusCode == http.StatusOK {
-			s.paths.note(n.Name, false, time.Now())
-		}
-	}
 }
 
 // statementOn returns the statement about the connection that brought a response, if it or an earlier one had it.

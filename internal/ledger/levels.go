@@ -15,6 +15,9 @@ import (
 // The operator proposes a higher level, but cannot ask the other parties' nodes whether they could follow. A tap must not ask for
 // it either, or the operator could signal by its questions. All those nodes connect to the replicas, so each replica adds what
 // it has seen to its status, which the taps pass on anyway. That is only advice: the office asks the nodes before it signs.
+//
+// Checkers are always said to be ready. If the operator could see that one is away, the API keys that fell silent meanwhile would
+// be those of its probes.
 
 // outsiders returns the nodes of [quorum.Status.Upgraded], in the order of its bits.
 func outsiders(a *wire.Accord) []string {
@@ -43,13 +46,16 @@ func Upgraded(replica *node.Self) (bits uint64) {
 		}
 		ready[peer.Name] &= follows(b) // A command may have its node's key, and a later release.
 	}
+	for _, checker := range a.Checkers() {
+		ready[checker] = 1 | 1<<tapBits
+	}
 	for i, name := range outsiders(a) {
 		bits |= ready[name] << i
 	}
 	return bits
 }
 
-// HeardReadyFor reports whether the replicas say that one of themselves, a checker or an office could follow terms that raise
+// HeardReadyFor reports whether the replicas say that one of themselves or an office could follow terms that raise
 // one of the accord's levels, or both. It waits a few seconds for news of a node that has just started.
 func HeardReadyFor(ctx context.Context, self *node.Self, name string, raised *wire.Version) bool {
 	ctx, cancel := context.WithTimeout(ctx, 5*quorum.PollHold)

@@ -363,6 +363,13 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
 - [Refused probes accounted for customers' requests](refused-probes-cancel-customers.md)
 - [A restarted checker counted a declared proxy's refusals as failures](restarted-checker-forgets-a-proxy.md)
+- [A bypass that served only those who obeyed Retry-After was never probed](bypass-waits-for-retry-after.md)
+- [An undeclared model could be sold openly at a link's address](undeclared-model-sold-by-name.md)
+- [No probe could have a field that the accord drops, or a query](probes-lack-dropped-fields.md)
+- [A tap showed the operator which connection had been a probe](tap-shows-which-request-was-a-probe.md)
+- [The operator could see when one checker was away](status-shows-an-absent-checker.md)
+- [A proxy's key that had been removed still convicted, while any tap was off](removed-proxy-key-convicts.md)
+- [Behind a declared proxy, most honest 429s counted as failed probes](refusals-misjudged-behind-a-proxy.md)
 - [After one finding of a bypass, a later bypass of the same lane was compliant](second-bypass.md)
 - [A checker's seventeenth restart silenced it for the epoch](seventeenth-restart-silences-a-checker.md)
 - [A crash behind a proxy with default settings looked like a bypass](silent-proxy-and-a-crash.md)

@@ -14,4 +14,4 @@
 
 **Fix.** The first four ask the directory, which has retiring nodes. Probes are made for the terms of the open epoch.
 
-**Test.** `TestNodesThatAreDueToRetireStillCount`, `TestAnOfficeThatIsDueToRetireIsStillAskedAboutItsWitnesses`, `TestAProxyIsNotedInFrontOfATapThatIsDueToRetire` and `TestProbesKeepTheirSizeUntilNewTermsAreInForce`.
+**Test.** `TestNodesThatAreDueToRetireStillCount`, `TestAnOfficeThatIsDueToRetireIsStillAskedAboutItsWitnesses` and `TestProbesKeepTheirSizeUntilNewTermsAreInForce`.

@@ -10,4 +10,4 @@
 
 **Cost.** If the proxy returns, streams lack interim receipts until a probe has seen it, as with a new proxy.
 
-**Test.** `TestAProxyIsForgottenOnlyOnceProbesHaveLongGonePastIt`, in `internal/checker`.
+**Since then** [the attestation is gone](tap-shows-which-request-was-a-probe.md), and its test with it.

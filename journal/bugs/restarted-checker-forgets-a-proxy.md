@@ -12,6 +12,6 @@ The failure then lasted 10 to 40 s, and the test failed when two checkers' were 
 
 **Rejected.** To hold the probe until the tap has answered would delay its retry, which a front could notice. To save the proxies' keys would not help a new checker. To spare every new key would let a front go uncounted by changing its key.
 
-**Cost.** A front's refusals go uncounted for up to ten seconds after each start of a checker. When a proxy's key is replaced, its refusals still fail until the next question, for up to ten seconds at the usual rate of probes.
+**Cost.** A front's refusals go uncounted for up to ten seconds after each start of a checker. When a proxy's key is replaced, its refusals still fail until the next question, for up to ten seconds at the usual rate of probes. [Both were mended later](refusals-misjudged-behind-a-proxy.md).
 
 **Test.** `TestANewCheckerJudgesNoRefusalUntilItHasAskedAboutTheProxy` failed 20 times of 20 without the fix, and also checks that an undeclared front is still caught. The older test, unchanged, passed 48 times of 48.

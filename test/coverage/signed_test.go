@@ -208,7 +208,7 @@ func TestADeclaredProxyCannotRefuseLongProbesWhileItsTapRefusesNothing(t *testin
 	})
 }
 
-// A checker learns only ten seconds after its start which keys are a proxy's. Here the tap itself refuses every probe.
+// A checker that has just started does not know which keys are a proxy's. Here the tap itself refuses every probe.
 func TestANewCheckerJudgesNoRefusalUntilItHasAskedAboutTheProxy(t *testing.T) {
 	for name, declared := range map[string]bool{"declared": true, "with the tap's own key": false} {
 		t.Run(name, func(t *testing.T) {
@@ -238,16 +238,21 @@ func TestACrashBehindAProxyBreaksNoProbe(t *testing.T) {
 	for name, p := range map[string]struct {
 		tap, host         string
 		says, alpn, hides bool
+		declared          bool // which it must be, if the tap cannot tell
 	}{
 		"that says it is one":            {tap: "tap-0", says: true, alpn: true},
 		"that offers no ALPN":            {tap: "tap-0", host: "upstream"},
 		"that fails over":                {tap: "tap-1", alpn: true},
-		"that gives no sign":             {tap: "tap-0", alpn: true},
-		"that hides the tap's statement": {tap: "tap-0", alpn: true, hides: true},
+		"that gives no sign":             {tap: "tap-0", alpn: true, declared: true},
+		"that hides the tap's statement": {tap: "tap-0", alpn: true, hides: true, declared: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := startWithProbes(t, 200, "--https", "--taps=2", "--policy=probe=500ms")
+				if chain, _ := c.Certificate(); p.declared {
+					c.RestartWith(p.tap, "--proxy-cert="+chain)
+					c.WaitReady(p.tap)
+				}
 				proxy := &httputil.ReverseProxy{
 					Transport: &http.Transport{
 						DisableKeepAlives: true, DialContext: rpc.DialFunc(c.Machine("front")), ForceAttemptHTTP2: p.alpn,

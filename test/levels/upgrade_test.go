@@ -41,8 +41,8 @@ func TestPartiesUpgradeInAnyOrderGoBackAndRaiseTheLevelWithNoFailedRequest(t *te
 		stop := c.startLoad()
 		lateTap, lateChecker := fmt.Sprint("tap-", random.IntN(2)), fmt.Sprint("checker-", random.IntN(3))
 		c.stage(random, "upgraded", next, lateTap, lateChecker)
-		_, got := c.propose()
-		c.wantRefusal(got, lateChecker)
+		proposal, _ := c.propose() // The operator is told nothing of checkers.
+		c.wantRefusal(c.enact(proposal), lateChecker)
 		c.install(next, lateTap, lateChecker)
 		upgraded := c.shownSince(lateTap, next)
 
@@ -209,7 +209,7 @@ func TestNodesThatCannotFollowAreNamedAndStopIfTheLevelIsRaisedAnyway(t *testing
 	}
 	c.Stop("gateway-1")
 	_, got := c.propose()
-	c.wantRefusal(got, "gateway-1", "vault-1", "replica-2", "checker-1", "office-0")
+	c.wantRefusal(got, "gateway-1", "vault-1", "replica-2", "office-0")
 	proposal, _ := c.propose("--force")
 	c.wantRefusal(c.enact(proposal), "replica-2", "checker-1", "checker-2", "office-0")
 	c.launch("gateway-1", c.next)

@@ -18,6 +18,7 @@ import (
 
 // This file answers the operator's nodes, from memory only. If the tap asked a replica on their behalf, they could
 // signal by what they asked for, and when. They verify the seals, draws and amendments for themselves.
+// No answer may depend on a probe, or on one checker: docs/inspect/threat-model.md lists all that flows inward.
 
 var access = rpc.Access{
 	pb.Replica_Status_FullMethodName:     {wire.Gateway, wire.Vault, wire.Retired},
@@ -64,7 +65,7 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 	var inTouch bool
 	s.poll(ctx, func() bool {
 		known, inTouch = s.status, s.inTouch()
-		known.Amendments = s.self.Accord().AmendmentCount()
+		known.Amendments, known.Frozen = s.self.Accord().AmendmentCount(), s.judged
 		timeless := known.Message()
 		timeless.Time = req.Known.GetTime()
 		return !inTouch || req.Known == nil || !proto.Equal(timeless, req.Known)

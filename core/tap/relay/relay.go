@@ -58,6 +58,7 @@ type Relay struct {
 	shown    map[string]shown     // by vault; see rollback.go
 	verdicts map[uint64]verdicts  // of some settled epochs; see verdicts.go
 	followed uint64               // the last settled epoch that has been put there
+	judged   uint64               // the last epoch that is known to have all its verdicts, as have those before it
 	recorded time.Time            // when a majority last confirmed an opening that the tap held
 	hearing  vaultCalls           // since watchVaults last looked
 	heard    vaultCalls           // what it then found
@@ -272,6 +273,7 @@ func (r *Relay) learn(replica string, latest reply) {
 	s.Upgraded = agreed(0, (*pb.Progress).GetUpgraded) // Honest replicas soon say the same.
 	r.noteRollback()
 	r.noteRoom()
+	r.noteJudged()
 
 	maps.DeleteFunc(r.draws, func(epoch uint64, _ *draw) bool { return epoch <= s.Settled })
 	r.noteDuty()

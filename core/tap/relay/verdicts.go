@@ -68,7 +68,7 @@ func (r *Relay) unjudged() (open []uint64) {
 	defer r.mu.Unlock()
 	s := r.status
 	// Only a frozen epoch is sure to have all its verdicts.
-	for epoch := max(r.followed, s.Frozen-min(s.Frozen, verdictsKept)) + 1; epoch <= s.Settled; epoch++ {
+	for epoch := max(r.followed, min(s.Frozen, s.Settled-min(s.Settled, verdictsKept))) + 1; epoch <= s.Settled; epoch++ {
 		known := r.verdicts[epoch] // the zero value, if the epoch is new
 		r.verdicts[epoch], r.followed = known, epoch
 	}
@@ -82,6 +82,20 @@ func (r *Relay) unjudged() (open []uint64) {
 	slices.Sort(open)
 	slices.Reverse(open)
 	return open
+}
+
+// noteJudged raises r.judged, which the operator's nodes are told in place of the last frozen epoch. That would show when one
+// checker is away, since an epoch then waits out its grace. So it is used only for epochs that would be frozen either way.
+// The caller holds r.mu.
+func (r *Relay) noteJudged() {
+	s, p := r.status, r.self.Policy()
+	if s.Frozen > s.Settled { // Replicas that have just started may give too low a Settled, and vaults then go by Frozen.
+		r.judged = max(r.judged, s.Frozen)
+	}
+	r.judged = max(r.judged, min(s.Frozen, s.Settled-min(s.Settled, 1+uint64(p.Grace.Duration/p.Epoch.Duration))))
+	for r.verdicts[r.judged+1].complete {
+		r.judged++
+	}
 }
 
 // fetchVerdicts asks every replica for an epoch's verdicts, and believes an answer that a majority gives. It reports
@@ -109,7 +123,7 @@ func (r *Relay) fetchVerdicts(ctx context.Context, epoch uint64) bool {
 			given[string(l.Reasons)] = same
 			if len(same) == r.self.Accord().Majority() {
 				known := verdicts{canon.Encode(same.Code), !slices.Contains(l.Reasons, 0), time.Now()}
-				r.update(func() { r.verdicts[epoch] = known })
+				r.update(func() { r.verdicts[epoch] = known; r.noteJudged() })
 				return known.complete
 			}
 		}

@@ -72,8 +72,8 @@ func (v *Vault) Settled(seal *wire.Seal) { v.watermarks.advance(seal) }
 // some, since a seal also says which lanes the earlier ones closed.
 //
 // A tap's settled epoch can be too low for a moment, since a replica that has just started may report an old one, or
-// 0. The frozen epoch comes straight from the ledger, and a frozen epoch is settled. So the vault stays uninformed
-// until it has applied a seal that is at least as late as the frozen epoch in the first answer, and as the last
+// 0. Its frozen epoch then comes straight from the ledger, and a frozen epoch is settled. So the vault stays uninformed
+// until it has applied a seal that is at least as late as both in the first answer, and as the last
 // that its earlier run applied, which is prunedBefore.
 func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBefore uint64) {
 	first, ok := await(ctx, client, func(quorum.Status) bool { return true })
@@ -104,7 +104,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 		}
 		v.audited.advance(&published.Seal)
 		v.watermarks.noteSettled(published.Seal.Epoch)
-		if published.Seal.Epoch >= max(first.Frozen, prunedBefore) {
+		if published.Seal.Epoch >= max(first.Settled, first.Frozen, prunedBefore) {
 			v.uninformed.Store(false)
 		}
 		if v.watermarks.outlivedEpoch() >= afterStart {
