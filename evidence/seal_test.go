@@ -3,7 +3,6 @@ package evidence
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -15,7 +14,7 @@ func TestEveryRecordFallsInExactlyOneEpoch(t *testing.T) {
 	prev := &wire.Seal{Epoch: 7, Earlier: wire.CompactRange{{1}, {2}}, Cut: []wire.Entry{{Head: head(1, 3), Closed: true}, {Head: head(2, 5)}}}
 	prev.Latest = []wire.LaneID{{Tap: "tap-0", Number: 2}}
 	skip := func(s *wire.Seal) {
-		dated := wire.DatedLane(time.Unix(1.8e9, 0))
+		dated := uint64(2.8e12)
 		s.Cut[1].Head.Lane.Number, s.Latest[0].Number = dated, dated
 		s.Reports = []wire.HeadReport{{Lanes: []wire.HeldLane{{Lane: head(1, 0).Lane, Size: 3}, {Lane: head(3, 0).Lane, Fenced: true}}}}
 	}

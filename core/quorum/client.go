@@ -96,7 +96,8 @@ type Client struct {
 	Cached func(*wire.Accord, []byte, func(*wire.Accord) error) error // if set, it does the work of Verify
 
 	refused atomic.Pointer[wire.LaneClaim] // see OpenLane
-	due     atomic.Uint64                  // see nextClaim
+
+	UsedLane uint64 // the last that a tap remembers, which it sets before it claims another
 }
 
 // New returns a client that calls the replicas as self. Whenever a reply shows that the ledger has

@@ -1,14 +1,12 @@
 package quorum
 
 import (
-	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -26,7 +24,6 @@ type Link struct {
 	Gap     bool          // whether a majority of replicas has stopped hearing from the tap
 	Silence time.Duration // how long the tap has been silent, in ledger time
 	Running wire.Running  // from the claim to that lane
-	Dates   [2]uint64     // the earliest and the latest replica's clock, if its next lane must be a [wire.DatedLane]
 }
 
 // Links returns the state of every tap, in the accord's order.
@@ -35,7 +32,7 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 		reply, err := r.Links(ctx, &replicapb.Empty{})
 		for _, l := range reply.GetLinks() {
 			running := wire.Running{Build: l.Build, Since: l.BuildSince}
-			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence), running, [2]uint64{l.SkipTo, l.SkipTo}})
+			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence), running})
 		}
 		return links, err
 	})
@@ -88,15 +85,7 @@ func (c *Client) nextClaim(ctx context.Context) (*wire.LaneClaim, error) {
 	if i < 0 {
 		return nil, fmt.Errorf("%w: %s is not a tap", ErrRejected, c.Self.Name)
 	}
-	// A dated number is a second that the latest clock has shown since we first asked, and that the earliest has reached.
-	// So if any clock is right, the number is above all that were claimed before, and below all that will be.
-	own, dates := wire.DatedLane(c.Self.Machine.Now()), links[i].Dates
-	dated, due := min(own, dates[0]), min(max(own, dates[1]), cmp.Or(c.due.Swap(0), math.MaxUint64))
-	if dated > 0 && dated < max(due, links[i].Lane+1) {
-		c.due.Store(due)
-		return nil, errors.New("a replica is awaited, and this tap's and the replicas' clocks differ, or are behind its last lane: start that replica")
-	}
-	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: max(links[i].Lane+1, dated)}}
+	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: wire.NextLane(links[i].Lane, c.UsedLane)}}
 	rand.Read(claim.Nonce[:])
 	claim.Mask = c.LaneMask(claim.Lane)
 	claim.Running = links[i].Running

@@ -161,18 +161,17 @@ func (c *Client) AgreedLinks(ctx context.Context) ([]Link, error) {
 	return AgreeOnLinks(c.Self.Accord(), listings), nil
 }
 
-// AgreeOnLinks merges one or more replicas' listings into one link for each of the accord's taps. Each field but Dates has the
+// AgreeOnLinks merges one or more replicas' listings into one link for each of the accord's taps. Each field has the
 // highest value that two of the listings reach. So among three or more, one liar can neither raise nor lower it.
 // A retired tap has a link for as long as two of the listings have it.
 func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
 	for _, tap := range a.Directory().NamesSince(wire.Tap, 0) {
 		lanes, silences, gaps, declared := make([]uint64, len(listings)), make([]time.Duration, len(listings)), 0, 0
-		var dates []uint64
 		var stated []wire.Running
 		var running wire.Running // as two of them state it
 		for i, listed := range listings {
 			if at := slices.IndexFunc(listed, func(l Link) bool { return l.Tap == tap }); at >= 0 {
-				lanes[i], silences[i], dates = listed[at].Lane, listed[at].Silence, append(dates, listed[at].Dates[0])
+				lanes[i], silences[i] = listed[at].Lane, listed[at].Silence
 				declared++
 				if len(listings) == 1 || slices.Contains(stated, listed[at].Running) {
 					running = listed[at].Running
@@ -189,10 +188,6 @@ func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
 			continue
 		}
 		link := Link{Tap: tap, Lane: wire.Seconded(lanes), Gap: gaps >= min(2, len(listings)), Silence: wire.Seconded(silences), Running: running}
-		dates = slices.DeleteFunc(dates, func(d uint64) bool { return d == 0 })
-		if len(dates) >= min(2, len(listings)) {
-			link.Dates = [2]uint64{slices.Min(dates), slices.Max(dates)}
-		}
 		links = append(links, link)
 	}
 	return links

@@ -25,7 +25,7 @@ type renewal struct {
 
 	drawn        uint64    // the last epoch that is drawn
 	drawnAt      time.Time // when that last rose, or the session began
-	backlogUntil time.Time // the vaults may be full until then, because the inspection held up a seal or a draw
+	backlogUntil time.Time // the vaults may be full until then, because the inspection held up a draw
 }
 
 // renew brings s.renewal up to date, and asks for the renewals that are due. The caller holds s.mu.
@@ -43,9 +43,6 @@ func (s *session) renew() {
 	}
 	if waiting && time.Since(r.drawnAt) > 2*epoch {
 		s.expectBacklog(1)
-	}
-	if s.relay.SealAwaitsInspection() { // All that is stored meanwhile is of one epoch, and is held as long as any.
-		s.expectBacklog(2 + time.Duration(s.self.Policy().Hold))
 	}
 	// While the draws stand still, nothing is pruned, and renewals would only fill the vaults sooner.
 	if time.Since(r.at) < renewEvery(epoch) || waiting && time.Since(r.drawnAt) > epoch {

@@ -37,8 +37,6 @@ type sealCheck struct {
 	askedAt time.Time
 	reading slowCall[*wire.Published]
 
-	patience time.Duration // for how long a lane may grow with no seal on top of the limit; 0 unless the replicas have extended the epoch
-
 	unsealed func(epoch uint64) (time.Time, bool) // as [relay.Relay.Unsealed], or nil to ask in every round
 }
 
@@ -75,7 +73,6 @@ type releasedLane struct {
 	promised uint64         // this many records must be sealed...
 	by       uint64         // ...by this epoch; 0 if nothing is promised
 	served   time.Duration  // for how long the lane has grown since the promise
-	extended time.Duration  // and for how long besides, while the replicas had extended the epoch
 	seen     uint64         // what committed returned at the last check
 	asked    uint64         // likewise, before the status was last asked for
 	broken   *unsealedError // by the first seal that left records out, until one covers them
@@ -127,10 +124,6 @@ func (t *tap) checkSeals(ctx context.Context) {
 			t.seals.unsealed = nil
 		}
 		policy := t.self.Accord().InForce(t.self.Epoch()).Policy
-		t.seals.patience = 0
-		if _, extended := t.relay.Extended(); extended {
-			t.seals.patience = policy.LongestWait()
-		}
 		round, cancel := context.WithTimeout(ctx, sealCheckTimeout)
 		published, inTouch := t.relay.Published()
 		unsealed := t.seals.round(round, agreedSource{client}, 2*policy.Epoch.Duration+policy.Overdue.Duration)
@@ -173,15 +166,13 @@ func (s agreedSource) Seal(ctx context.Context, epoch uint64) (*wire.Published, 
 // reports for n+1 may be older than the record, but those for n+2 cannot be.
 //
 // The replicas could hide every seal from the tap. So the tap also refuses requests while it has served for longer
-// than limit with a promise that no seal has kept. The time for which they have extended the epoch does not count.
+// than limit with a promise that no seal has kept.
 func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Duration) *unsealedError {
 	c.mu.Lock()
 	lanes := slices.Clone(c.lanes)
 	c.mu.Unlock()
 	for _, l := range lanes {
-		if committed := l.committed(); committed > l.seen && l.extended < c.patience {
-			l.seen, l.extended = committed, l.extended+sealCheckInterval
-		} else if committed > l.seen {
+		if committed := l.committed(); committed > l.seen {
 			l.seen, l.served = committed, l.served+sealCheckInterval
 		}
 	}
@@ -253,14 +244,12 @@ func (c *sealCheck) check(lanes []*releasedLane, seal *wire.Seal) {
 		case e != nil && e.Closed && sealed < l.committed():
 			l.broken = &unsealedError{l.id, l.committed(), seal}
 		case e != nil && e.Closed || seal.ClosedEarlier(l.id): // the latter only if the lane ended before the first check
-			l.by, l.served, l.extended, l.broken = 0, 0, 0, nil
+			l.by, l.served, l.broken = 0, 0, nil
 			c.mu.Lock()
 			c.lanes = slices.DeleteFunc(c.lanes, func(other *releasedLane) bool { return other == l })
 			c.mu.Unlock()
 		case l.by > 0 && sealed >= l.promised:
-			l.by, l.served, l.extended, l.broken = 0, 0, 0, nil
-		case l.by > 0 && l.id.IsDated() && wire.DatedLane(time.UnixMilli(int64(seal.UnixMilli))) < l.id.Number:
-			l.by = seal.Epoch + 2 // It is older than the lane, and was forgotten. The limit in round still runs.
+			l.by, l.served, l.broken = 0, 0, nil
 		case l.by > 0 && seal.Epoch >= l.by:
 			l.broken = &unsealedError{l.id, l.promised, seal}
 		}

@@ -2,7 +2,6 @@ package tap
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -105,44 +104,5 @@ func TestATapRefusesWhileItSeesNoSealButNotForAnOutage(t *testing.T) {
 	seal := wire.Seal{Epoch: 1, Cut: []wire.Entry{{Head: wire.Head{Lane: testLane, Size: committed}}}}
 	if err := rounds(1, 1, publishedSeals{seal}); err != nil {
 		t.Errorf("after the seal: %v", err)
-	}
-}
-
-// Replicas that hide every seal could also say for ever that they are waiting.
-func TestATapServesWithoutASealForNoMoreThanThePatience(t *testing.T) {
-	check, size := sealCheck{patience: 20 * sealCheckInterval}, uint64(0)
-	check.add(&releasedLane{id: testLane, committed: func() uint64 { return size }})
-	for size = 1; check.err() == nil && size < 100; size++ {
-		check.round(t.Context(), publishedSeals{}, 5*sealCheckInterval)
-	}
-	if rounds := size - 1; rounds != 26 {
-		t.Errorf("it stopped in round %d", rounds)
-	}
-}
-
-// A replica that was awaited brings three seals from before the lane was opened.
-func TestSealsThatAreOlderThanADatedLaneBreakNoPromise(t *testing.T) {
-	opened := time.Unix(1.8e9, 0)
-	older, newer := wire.Seal{UnixMilli: uint64(opened.UnixMilli()) - 1}, wire.Seal{UnixMilli: uint64(opened.UnixMilli())}
-	for name, c := range map[string]struct {
-		seals   publishedSeals
-		stopsAt int
-	}{
-		"later seals leave it out": {publishedSeals{older, older, older, newer, newer}, 5},
-		"every seal is dated back": {slices.Repeat(publishedSeals{older}, 10), 10},
-	} {
-		var check sealCheck
-		var committed uint64
-		check.add(&releasedLane{id: wire.LaneID{Tap: "tap-0", Number: wire.DatedLane(opened)}, committed: func() uint64 { return committed }})
-		for n := 0; n <= c.stopsAt; n++ {
-			committed++
-			if n > 0 {
-				c.seals[n-1].Epoch = uint64(n)
-			}
-			check.round(t.Context(), c.seals[:n], 10*sealCheckInterval)
-			if (check.err() != nil) != (n == c.stopsAt) {
-				t.Errorf("%s: after %d seals: %v", name, n, check.err())
-			}
-		}
 	}
 }

@@ -10,11 +10,11 @@ import (
 // LongestWait returns the policy's Patience, or its default.
 func (p *Policy) LongestWait() time.Duration { return cmp.Or(p.Patience.Duration, 24*time.Hour) }
 
-// An Extension is a replica's word that an epoch's seal is waiting for some absent nodes, and that the links may serve
-// meanwhile. A tap otherwise takes a late seal for one that is being hidden from it.
+// An Extension is a replica's word that an epoch's seal is waiting for some absent nodes. Taps pass their names on to the
+// operator. It gives the epoch no more time.
 type Extension struct {
 	Epoch   uint64
-	Awaited []string // empty once they are back
+	Awaited []string
 	Signed
 }
 

@@ -17,7 +17,7 @@ import (
 
 // A LaneID names a lane, which is the append-only log that one tap writes. A tap opens a new lane each
 // time it starts, and each time it finds that the replicas have fenced its lane, so that they refuse
-// further records. Each tap numbers its lanes from 1, and may skip to a dated number: see [DatedLane].
+// further records. Each tap numbers its lanes from 1, and may skip to a dated number: see [LaneID.IsDated].
 type LaneID struct {
 	Tap    string
 	Number uint64
@@ -28,13 +28,17 @@ func (id LaneID) String() string { return fmt.Sprintf("%s/%d", id.Tap, id.Number
 // Dated numbers all have 13 digits, so that keys which hold them sort in order. Each leaves room for the lanes after it.
 const firstDated, lastDated, datedStep = 1e12, 9e12, 1000
 
-// DatedLane returns the number that stands for a second of the calendar. Replicas that may have forgotten some lanes give
-// a tap that number, which no earlier time can have used. The numbers that a seal skips never get a lane.
-func DatedLane(t time.Time) uint64 {
-	return uint64(min(firstDated+max(t.Unix(), 0)*datedStep, lastDated))
+// NextLane returns the number to claim after the ledger's latest, for a tap that remembers having used one. If restored
+// replicas have forgotten a skip to a dated number, the tap skips again.
+func NextLane(latest, used uint64) uint64 {
+	if used > latest && used >= firstDated && used < lastDated {
+		return used - used%datedStep + datedStep
+	}
+	return latest + 1
 }
 
-// IsDated reports whether the lane has such a number.
+// IsDated reports whether the lane has a number to which a tap may skip. In data format 6, taps took such numbers from the
+// clock while a replica was awaited. The numbers that a seal skips never get a lane.
 func (id LaneID) IsDated() bool {
 	return firstDated <= id.Number && id.Number <= lastDated && id.Number%datedStep == 0
 }

@@ -110,7 +110,8 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 	enough := func(passed []string) bool { return len(others)-len(lacking(passed)) >= a.Majority() }
 	for began := time.Now(); time.Since(began) < sparingTime && ctx.Err() == nil; sleep.For(ctx, time.Second/2) {
 		yes, _ := pollWithin(ctx, rpc.AnswerTimeout, self, wire.Replica, "")
-		ready = append(ready, yes...)
+		waiting, _ := pollWithin(ctx, rpc.AnswerTimeout, self, wire.Replica, wire.AwaitsQuestion) // perhaps for this very amendment
+		ready = slices.Concat(ready, yes, waiting)
 		question := ledger.AskWorksWithout + displaced[0]
 		works, _ := pollWithin(ctx, ledger.WorksWithin+rpc.AnswerTimeout, self, wire.Replica, question)
 		working = append(working, slices.DeleteFunc(works, func(name string) bool { return !slices.Contains(ready, name) })...)

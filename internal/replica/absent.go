@@ -10,7 +10,6 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -37,7 +36,7 @@ func (r *reminders) mayOmit(sizes map[wire.LaneID]uint64) bool {
 		return false
 	}
 	state := r.local()
-	v := state.Recovery(func(name string) (word recovery.Word) {
+	recollected := func(name string) (word recovery.Word) {
 		value, _ := r.recollections.Load(name)
 		said, heard := value.(recollection)
 		if !heard || time.Since(said.at) > replicaWait {
@@ -50,9 +49,13 @@ func (r *reminders) mayOmit(sizes map[wire.LaneID]uint64) bool {
 			word.KnowsMore = word.KnowsMore || short || state.Contradiction(said.reminder) != ""
 		}
 		return word
-	}, func(id wire.LaneID) uint64 { return sizes[id] })
-	v.Waited = r.uptime()
-	may := len(v.Waits(recovery.JoinWithoutAReplica)) == 0
+	}
+	may := len(r.guard.waits(state, recovery.JoinWithoutAReplica, func(v *recovery.View) {
+		v.Waited = r.uptime()
+		for i := range v.Nodes {
+			v.Nodes[i].Word = recollected(v.Nodes[i].Name)
+		}
+	})) == 0
 	if may {
 		r.triedOmitting = r.uptime()
 	}
@@ -74,30 +77,16 @@ func (c companion) copyFromAbsent(ctx context.Context, state rules.State) (errs 
 		if err == nil { // Otherwise its records could be measured as lost.
 			err = c.lanes.CopyRecordsOf(ctx, name)
 		}
+		var size func(wire.LaneID) uint64
 		if err == nil {
-			c.change(func(state rules.State) kv.Txn { return state.NotePresent(name) })
+			size, err = c.sureSizes()
+		}
+		if err == nil {
+			c.change(func(state rules.State) kv.Txn { return state.NoteCopied(size, name) })
 		}
 		errs = errors.Join(errs, err)
 	}
 	return errs
-}
-
-// slotWaits returns the replicas without which this one decides no slot, or none. They are among [guard.sealWaits].
-func (g *guard) slotWaits(state rules.State) []recovery.Wait {
-	if !state.LacksAReplica() {
-		return nil
-	}
-	return g.view(state).Waits(recovery.Decide)
-}
-
-// checkMayDecide returns an error unless this replica may endorse or cosign a value.
-func (g *guard) checkMayDecide(state rules.State, value []byte) error {
-	if waits := g.slotWaits(state); len(waits) > 0 && !state.ReplacesAnAbsentReplica(value) {
-		return fmt.Errorf("%w: most replicas have restarted together, so nothing is decided until they have heard from %s: "+
-			"start it, on an empty folder if its disk is lost, or replace its key",
-			rules.ErrNotYet, strings.Join(recovery.Names(waits), ", "))
-	}
-	return nil
 }
 
 // noteContradiction acts on proof that a state lacks something which a majority has signed, and returns an error that says so.
@@ -108,53 +97,4 @@ func (g *guard) noteContradiction(state rules.State, why string) error {
 	}
 	g.change(func(rules.State) kv.Txn { return rules.NoteBehind() })
 	return fmt.Errorf("these disks are old copies (%s): start %s, on its own disk", why, strings.Join(state.AbsentReplicas(), ", "))
-}
-
-// checkMayCommit returns an error while an absent replica may bring a seal that would displace new records.
-func (g *guard) checkMayCommit(state rules.State) error {
-	if !state.LacksAReplica() {
-		return nil
-	}
-	if v := g.view(state); len(v.Waits(recovery.Commit)) > 0 {
-		return fmt.Errorf("most replicas have restarted together, and their disks may be old copies: taking no records until they have heard from %s",
-			listWaits(v, recovery.Commit))
-	}
-	return nil
-}
-
-// checkClaim is like checkMayCommit, for a claim to a lane. A tap that was cut off may repeat a claim that it made in a
-// wait which the disks have forgotten. So a new lane's date must be no earlier than this replica's start.
-func (g *guard) checkClaim(state rules.State, id wire.LaneID) error {
-	if err := g.checkMayCommit(state); err != nil {
-		return fmt.Errorf("%w: %w", rules.ErrNotYet, err)
-	}
-	if state.LacksAReplica() && !state.IsClaimed(id) && id.Number < wire.DatedLane(state.Wall.Add(-g.uptime())) {
-		return rules.ErrConflict
-	}
-	return nil
-}
-
-// checkMayGoOn returns an error if an absent replica may bring a seal that would displace one lane's new records. It
-// ends the lane once the nodes that could rule that out have had time to speak.
-func (g *guard) checkMayGoOn(state rules.State, id wire.LaneID) error {
-	if !state.LacksAReplica() || state.IsOfTheWait(id) {
-		return nil
-	}
-	switch v := g.view(state); {
-	case !v.MayHaveMissedASeal(id.Tap):
-		return nil
-	case v.Waited < recovery.ReminderWait:
-		return errors.New("waiting to hear whether the lane can go on")
-	}
-	return lanes.ErrMustEnd
-}
-
-// checkHasEveryVerdict returns an error while an absent replica may have verdicts that this one has forgotten. A reader would
-// take them for pending, and might miss a violation.
-func (g *guard) checkHasEveryVerdict(state rules.State) error {
-	if waits := g.slotWaits(state); len(waits) > 0 {
-		return fmt.Errorf("most replicas have restarted together, so they may lack verdicts until they have heard from %s",
-			strings.Join(recovery.Names(waits), ", "))
-	}
-	return nil
 }

@@ -48,9 +48,6 @@ func (r *replica) admitAppend(id wire.LaneID) error {
 			return err
 		}
 	}
-	if err := r.guard.checkMayGoOn(state, id); err != nil {
-		return err
-	}
 	a.lanes[id] = true
 	return nil
 }

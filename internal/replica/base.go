@@ -69,8 +69,8 @@ func (b *base) epochAge(state rules.State) time.Duration {
 	if state.Now() == 0 && state.LastSealed() == 0 && len(state.OpenLanes()) == 0 {
 		return 0 // the first epoch has not begun: parties may first start their replicas days apart
 	}
-	if b.epochStart.Load() == nil {
-		b.epochStart.CompareAndSwap(nil, &epochStart{sealed: state.LastSealed(), at: time.Now()})
+	if first := b.epochStart.Load(); first == nil || state.DoubtsItsDisk() { // Nothing is served during the doubt.
+		b.epochStart.CompareAndSwap(first, &epochStart{sealed: state.LastSealed(), at: time.Now()})
 	}
 	sealed, seen := state.LastSealed(), b.epochStart.Load()
 	for seen.sealed < sealed {

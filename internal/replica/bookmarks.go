@@ -3,9 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -43,7 +41,7 @@ func (g *guard) makeBookmark(ctx context.Context, state rules.State) error {
 			return nil
 		}
 	}
-	if cmp.Or(g.lanes.Err(), g.lost()) != nil || last.signed == nil && len(g.view(state).Waits(recovery.GiveBookmark)) > 0 {
+	if cmp.Or(g.lanes.Err(), g.lost()) != nil || last.signed == nil && len(g.waits(state, recovery.GiveBookmark)) > 0 {
 		sleep.For(ctx, rules.TickEvery/10)
 		return nil
 	}
@@ -143,25 +141,5 @@ func (g *guard) pledge(ctx context.Context, chosen *evidence.Certificate) (err e
 		return err
 	}
 	pledged := g.local().Pledged() // Later pledges do not hold this one up.
-	if waits := g.awaitWords(ctx, recovery.Cosign, func(v *recovery.View) { v.Pledged = pledged }); len(waits) > 0 {
-		return fmt.Errorf("no office or checker holds this replica's pledge, and not every tap does: see to %s",
-			strings.Join(recovery.Names(waits), ", "))
-	}
-	return nil
-}
-
-// checkPledgeHeld returns an error while a slot waits for taps to hold this replica's pledge, since no office or checker
-// is in touch.
-func (g *guard) checkPledgeHeld(state rules.State) error {
-	if !state.IsPledging() || g.heard.Load().anyInTouch() {
-		return nil
-	}
-	taps := slices.DeleteFunc(recovery.Names(g.view(state).Waits(recovery.Cosign)), func(name string) bool {
-		n, _ := state.Accord.Directory().Node(name)
-		return n.Role != wire.Tap
-	})
-	if len(taps) > 0 {
-		return fmt.Errorf("the seal waits to hear from an office or a checker, or else from %s", strings.Join(taps, ", "))
-	}
-	return nil
+	return waitError(g.awaitWords(ctx, recovery.Cosign, func(v *recovery.View) { v.Pledged = pledged }))
 }

@@ -27,7 +27,7 @@ func (d *decider) endorse(ctx context.Context, proposer string, request []byte) 
 	if err := wire.Unmarshal(request, f); err != nil {
 		return nil, err
 	}
-	if err := d.guard.checkMayDecide(d.local(), f.Value); err != nil {
+	if err := d.guard.checkMayDecide(d.local(), f.Slot, f.Value); err != nil {
 		return nil, err
 	}
 	e := (&evidence.Certificate{Slot: f.Slot, Value: f.Value}).Endorsement()
@@ -69,8 +69,6 @@ func (d *decider) checkProposal(ctx context.Context, f *evidence.Certificate) er
 		return err
 	case data.Archive != nil:
 		return d.checkBundle(ctx, state, data.Archive)
-	case f.Slot.Matter == evidence.Reveals && !d.guard.mayReveal(state):
-		return fmt.Errorf("%w: most replicas have restarted, and must first hear from two checkers", rules.ErrNotYet)
 	}
 	return d.holdOpenings(ctx, f.Slot.Epoch, data.Openings)
 }

@@ -125,6 +125,9 @@ func (h *health) worksWithout(others ...string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), ledger.WorksWithin)
 	defer cancel()
 	a, ticked := h.self.Accord(), h.clock.Changed()
+	if h.local().DoubtsItsDisk() { // Ledger time may be standing still, but each bookmark takes a sync too.
+		ticked = h.copier.guard.bookmark.Load().replaced
+	}
 	replicas := a.Replicas()
 	copied := make(chan bool, len(replicas))
 	for _, name := range replicas {

@@ -7,6 +7,7 @@ import (
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -15,6 +16,9 @@ import (
 func (s *service) Lease(ctx context.Context, _ *pb.Empty) (*pb.Data, error) {
 	date := s.self.Machine.Now().Truncate(time.Minute) // before the reading, after which this process may be paused
 	return answerNow(ctx, s.copier.recent, func(state rules.State) (*pb.Data, error) {
+		if err := s.guard.check(state, recovery.Seal); err != nil { // An awaited node may have the key's withdrawal.
+			return nil, err
+		}
 		tap := rpc.Caller(ctx)
 		if err := state.CheckLeasable(tap); err != nil {
 			return nil, rejected(err)

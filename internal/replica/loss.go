@@ -12,8 +12,10 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -35,6 +37,7 @@ type guard struct {
 	*base
 	heard    atomic.Pointer[hearing] // replaced at a cold start
 	bookmark atomic.Pointer[bookmark]
+	freed    atomic.Pointer[evidence.Slot] // see [guard.checkMayDecide]
 
 	exposed      sync.Map      // the lanes whose taps have said, since the last bookmark, that their disks are failing
 	newlyExposed chan struct{} // rung if that bookmark does not say so
@@ -49,7 +52,7 @@ func newGuard(b *base) *guard {
 
 // checkReady returns an error unless this replica may count in a majority.
 func (g *guard) checkReady() error {
-	return cmp.Or(g.lost(), g.lanes.Err(), g.checkReminded(g.local()))
+	return cmp.Or(g.lost(), g.lanes.Err(), g.check(g.local(), recovery.Answer))
 }
 
 // checkMaySign is like checkReady, and also returns an error once an amendment has retired this replica's key.
@@ -61,7 +64,7 @@ func (g *guard) fitToKeepTime() error {
 	if !g.local().IsWhole() {
 		return lanes.ErrCatchingUp
 	}
-	return cmp.Or(g.halted(), g.lanes.HasRoom(lanes.Permanent))
+	return cmp.Or(g.lost(), g.checkTimeMayRun(g.local()), g.lanes.HasRoom(lanes.Permanent))
 }
 
 // checkNotRolledBack returns an error if the store records that it was found to be an old copy.
@@ -82,7 +85,7 @@ func (g *guard) lost() error {
 }
 
 // halted is like lost, but also returns an error while this replica awaits reminders.
-func (g *guard) halted() error { return cmp.Or(g.lost(), g.checkReminded(g.local())) }
+func (g *guard) halted() error { return cmp.Or(g.lost(), g.check(g.local(), recovery.Answer)) }
 
 // inheritColdNotes takes over what this replica's sources have noted about their history, as it catches up.
 func (g *guard) inheritColdNotes(ctx context.Context, sources []string) error {

@@ -144,7 +144,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	last = s.guard.bookmark.Load()
 	if isNews(last) {
 		reply.Bookmark = last.signed
-		reply.Hurry = (word.Holds < state.Pledged() || word.Holds == 0) && (caller.Role != wire.Tap || !heard.anyInTouch())
+		reply.Hurry = (word.Holds < state.Pledged() || word.Holds == 0) && caller.Role != wire.Tap
 	}
 	reply.Hurry = reply.Hurry || len(reply.Spares.GetFacts()) > 0
 	return reply, nil
@@ -290,12 +290,14 @@ func (r *reminders) confirmCurrent(ctx context.Context) error {
 		copying.Go(func() error { _, err := r.copier.copyPeer(ctx, name, 0); return err })
 	}
 	go func() { copied <- copying.Wait() }()
-	for v := r.guard.view(state); ; {
+	markFresh := func(v *recovery.View) {
 		for i := range v.Nodes {
 			at, ever := r.remindedAt.Load(v.Nodes[i].Name)
 			v.Nodes[i].Fresh = ever && !at.(time.Time).Before(began)
 		}
-		silent := recovery.Names(v.Waits(recovery.SealWithoutAReplica))
+	}
+	for {
+		silent := recovery.Names(r.guard.waits(state, recovery.SealWithoutAReplica, markFresh))
 		if len(silent) == 0 || len(copied) > 0 && <-copied == nil {
 			return nil
 		}

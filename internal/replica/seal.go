@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -43,7 +44,7 @@ func (s *sealer) seal(ctx context.Context, state rules.State) error {
 		sleep.For(ctx, max(wait, time.Millisecond))
 		return nil
 	}
-	if err := s.guard.checkNoDoubt(state); err != nil {
+	if err := s.guard.check(state, recovery.Seal); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(state.Edges(), func(e rules.Edge) bool { return e.Fence }) {

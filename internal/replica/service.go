@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -103,7 +104,7 @@ func (s *service) evidenceOf(first, last uint64) reading {
 		if err != nil {
 			return state, err
 		}
-		if err := s.guard.checkHasEveryVerdict(state); err != nil { // A reader then asks at once for what is saved.
+		if err := s.guard.check(state, recovery.Audit); err != nil { // A reader then asks at once for what is saved.
 			return state, fmt.Errorf("%w: %w", rules.ErrNotYet, err)
 		}
 		state = s.archiver.awaitEndings(ctx, state, first, last)
@@ -192,7 +193,7 @@ func (s *service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) 
 	return answerQueued(ctx, s, s.copier.polling(!isRepeated(ctx)), func(state rules.State) (*pb.LinkList, error) {
 		reply := new(pb.LinkList)
 		for _, l := range state.Links(s.fencer.lastHeard()) {
-			link := &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence), SkipTo: state.SkipTo()}
+			link := &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence)}
 			if claim := state.LaneClaim(wire.LaneID{Tap: l.Tap, Number: l.Lane}); claim != nil {
 				link.Build, link.BuildSince = claim.Running.Build, claim.Running.Since
 			}
@@ -315,7 +316,7 @@ func (s *service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data])
 	read := s.evidenceOf(req.Epoch, req.Epoch)
 	if req.Alone {
 		read = func(context.Context) (rules.State, error) { return s.local(), nil }
-	} else if err := s.guard.checkHasEveryVerdict(s.local()); err != nil && !ledger.AsksForSavedOnly(out.Context()) {
+	} else if err := s.guard.check(s.local(), recovery.Audit); err != nil && !ledger.AsksForSavedOnly(out.Context()) {
 		return toStatus(err) // ErrNotYet would mean that the epoch is not drawn.
 	}
 	bundle, err := answerQueued(out.Context(), s, read, func(state rules.State) (*evidence.Bundle, error) {

@@ -2,9 +2,7 @@ package replica
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -27,7 +25,7 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 	if len(given.GetFacts()) > 0 && s.local().DoubtsItsDisk() {
 		facts := slices.DeleteFunc(slices.Clone(given.Facts), func(data []byte) bool {
 			f, err := evidence.ParseFact(data)
-			return err != nil || !s.local().TakesSpare(f, s.guard.mayReveal(s.local()))
+			return err != nil || !s.local().TakesSpare(f, len(s.guard.waits(s.local(), recovery.Audit)) == 0)
 		})
 		if err := s.copier.savePage(ctx, caller.Name, facts); err != nil {
 			return nil, err
@@ -77,12 +75,7 @@ func (g *guard) awaitCopies(ctx context.Context, a recovery.Action, revision uin
 	defer cancel()
 	waits := g.awaitWords(ctx, a, func(v *recovery.View) { v.Revision = revision })
 	// A node that stays in touch, and yet takes no copy, holds nothing up for longer than a dead one.
-	waits = slices.DeleteFunc(waits, func(w recovery.Wait) bool { return w.Reason == recovery.LacksACopy })
-	if len(waits) > 0 {
-		return fmt.Errorf("it is saved, but not confirmed until an office or a checker has a copy: start one of %s, or mend its disk",
-			strings.Join(recovery.Names(waits), ", "))
-	}
-	return nil
+	return waitError(slices.DeleteFunc(waits, func(w recovery.Wait) bool { return w.Reason == recovery.LacksACopy }))
 }
 
 // confirm returns nil once some encoded facts that a caller has had saved are safe from a restore of the replicas.

@@ -42,10 +42,9 @@ func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, 
 	reply := &pb.StandByReply{Progress: progress.Message(), Nonce: nonce[:], Revealed: progress.revealed}
 	reply.Prompt, reply.Unfetched = prompt, s.revealer.stopwatch.Unfetched(s.uptime())
 	reply.Progress.Upgraded = s.upgraded.Load()
-	reply.Progress.Pledging = s.guard.checkPledgeHeld(state) != nil
 	reply.LostOpening = s.losses.first(state.LastArchived())
 	reply.OrdinaryOpening, reply.RoomBeyond = s.divideRoom(state)
-	reply.Extension = s.extender.word(state)
+	reply.Extension = s.herald.word()
 	return reply, nil
 }
 
@@ -55,11 +54,7 @@ func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, 
 func (s *service) divideRoom(state rules.State) (ordinary, beyond uint64) {
 	p, half := s.progress(state), s.lanes.RoomForOpenings()/2
 	epochs := min(p.Sealed+1-p.Settled, rules.InFlight)
-	samples := epochs * p.samples
-	if policy := state.OpenPolicy(); s.epochAge(state) > rules.ServiceLimit(policy) { // It is extended, and will get more.
-		samples += policy.ForLength(policy.Samples, s.epochAge(state))
-	}
-	return half / max(samples, 1), half / uint64(max(len(state.Accord.InForce(p.Sealed+1).Names(wire.Tap)), 1))
+	return half / max(epochs*p.samples, 1), half / uint64(max(len(state.Accord.InForce(p.Sealed+1).Names(wire.Tap)), 1))
 }
 
 // holdStandby waits for news to give a tap that offers no draw. It answers all the taps together,

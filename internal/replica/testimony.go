@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 )
 
 // Testify goes through the same pages as a reader does, so that each waits its turn in the queue.
@@ -18,7 +19,7 @@ func (s *service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Fact
 	ctx := out.Context()
 	state, err := s.copier.read(ctx)
 	if err == nil {
-		err = s.guard.checkHasEveryVerdict(state)
+		err = s.guard.check(s.local(), recovery.Audit)
 	}
 	if err != nil {
 		return toStatus(err)

@@ -10,7 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -87,20 +89,26 @@ func (h *hearing) waited() (_ time.Duration, begun bool) {
 	return time.Since(h.since), true
 }
 
-// view returns what the rules of recovery look at.
-func (g *guard) view(state rules.State) *recovery.View {
+// waits returns the nodes that hold up an action. It is the one place that asks the table, and is cheap while the replica
+// is in no doubt. A caller that knows more than the store and the reminders do may adjust the view.
+func (g *guard) waits(state rules.State, a recovery.Action, adjust ...func(*recovery.View)) []recovery.Wait {
+	if notes := state.RecoveryNotes(); !notes.MayWait(a) {
+		return nil
+	}
 	heard := g.heard.Load()
 	v := state.Recovery(heard.said, g.laneSize)
 	v.Waited, _ = heard.waited()
-	return v
+	for _, change := range adjust {
+		change(v)
+	}
+	return v.Waits(a)
 }
 
-// awaitWords returns nil once nothing holds up an action, or else what still does when ctx ends. adjust may change each view.
-func (g *guard) awaitWords(ctx context.Context, a recovery.Action, adjust func(*recovery.View)) []recovery.Wait {
+// awaitWords is like waits, but returns only once nothing holds up the action, or ctx has ended.
+func (g *guard) awaitWords(ctx context.Context, a recovery.Action, adjust ...func(*recovery.View)) []recovery.Wait {
 	for {
-		heard, v := g.heard.Load().next(), g.view(g.local())
-		adjust(v)
-		waits := v.Waits(a)
+		heard := g.heard.Load().next()
+		waits := g.waits(g.local(), a, adjust...)
 		if len(waits) == 0 || ctx.Err() != nil {
 			return waits
 		}
@@ -112,89 +120,124 @@ func (g *guard) awaitWords(ctx context.Context, a recovery.Action, adjust func(*
 	}
 }
 
-// sealWaits returns the nodes without which this replica publishes no seal, or none. It is cheap while there are none.
-// The replica may be serving meanwhile.
-func (g *guard) sealWaits(state rules.State) []recovery.Wait {
-	switch {
-	case state.AwaitsReminders():
-		return g.view(state).Waits(recovery.Serve)
-	case state.DoubtsItsDisk():
-		return g.view(state).Waits(recovery.Seal)
-	case state.IsPledging() && !g.heard.Load().anyInTouch(): // Otherwise that takes only a moment.
-		return g.view(state).Waits(recovery.Cosign)
+// check returns an error while a cold start holds up [recovery.Answer], [recovery.Audit] or [recovery.Seal]. A wait is over
+// only once [guard.endWaitIfOver] has noted that.
+func (g *guard) check(state rules.State, a recovery.Action) error {
+	if err := waitError(g.waits(state, a)); err != nil {
+		return err
+	}
+	if state.AwaitsReminders() || a == recovery.Seal && state.DoubtsItsDisk() {
+		return errors.New("most replicas have restarted together, and this one is about to go on")
 	}
 	return nil
 }
 
-// awaits reports whether this replica is waiting for a node after a cold start, or for that node's witnesses.
-// The name "" stands for any node.
+// checkMayDecide returns an error unless this replica may endorse or cosign a value for a slot.
+//
+// An amendment that gives up an awaited node must get through the wait. Its slot may already have a seal that was half
+// decided when the replicas stopped. So the amendment frees the slot, whichever value then gets it.
+func (g *guard) checkMayDecide(state rules.State, slot evidence.Slot, value []byte) error {
+	action := recovery.Audit
+	if slot.Matter == evidence.Chain {
+		action = recovery.Seal
+	}
+	err := g.check(state, action)
+	if err != nil && state.GivesUpAnAwaitedNode(slot, value, g.waits(state, action)) {
+		g.freed.Store(&slot)
+	}
+	if freed := g.freed.Load(); err != nil && (freed == nil || *freed != slot) {
+		return fmt.Errorf("%w: %w", rules.ErrNotYet, err)
+	}
+	return nil
+}
+
+// checkTimeMayRun returns an error while ledger time must stand still. A slot that an amendment has freed needs it for its ballots.
+func (g *guard) checkTimeMayRun(state rules.State) error {
+	if freed := g.freed.Load(); freed != nil && !state.IsDecided(*freed) {
+		return nil
+	}
+	return g.check(state, recovery.Audit)
+}
+
+// awaited returns the nodes for whose absence this replica publishes no seal, or none.
+func (g *guard) awaited(state rules.State) []recovery.Wait {
+	waits := g.waits(state, recovery.Seal)
+	if len(waits) == 0 && !g.heard.Load().anyInTouch() { // Otherwise a pledge takes only a moment.
+		return g.waits(state, recovery.Cosign)
+	}
+	return waits
+}
+
+// awaits reports whether a node is one of those. The name "" stands for any node.
 func (g *guard) awaits(name string) bool {
-	if state := g.local(); state.AwaitsReminders() || state.DoubtsItsDisk() {
-		for _, w := range g.sealWaits(state) {
-			if name == "" || w.Node == name {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(g.awaited(g.local()), func(w recovery.Wait) bool { return name == "" || w.Node == name })
 }
 
-// checkReminded returns an error while this replica may count in no majority, for want of some reminders.
-func (g *guard) checkReminded(state rules.State) error {
-	if !state.AwaitsReminders() {
+// waitError names the nodes that hold up an action, and says what to do. It returns nil if there are none.
+func waitError(waits []recovery.Wait) error {
+	if len(waits) == 0 {
 		return nil
 	}
-	return fmt.Errorf("most replicas have restarted together, and their disks may be old copies: waiting to hear from %s",
-		listWaits(g.view(state), recovery.Serve))
-}
-
-// checkNoDoubt returns an error while this replica may publish no seal, for want of some reminders.
-func (g *guard) checkNoDoubt(state rules.State) error {
-	if !state.DoubtsItsDisk() {
-		return nil
-	}
-	return fmt.Errorf("most replicas have restarted together, so no epoch is sealed until they have heard from %s: "+
-		"start each, on an empty folder if its disk is lost", listWaits(g.view(state), recovery.Seal))
-}
-
-// listWaits names the nodes that hold up an action, for a person.
-func listWaits(v *recovery.View, a recovery.Action) string {
-	waits := v.Waits(a)
+	waits = slices.Clone(waits)
 	for i, w := range waits {
 		switch w.Reason {
 		case recovery.AsksWitnesses:
 			waits[i].Node = "the witnesses of " + w.Node
 		case recovery.WitnessIsAhead:
-			for _, n := range v.Nodes {
-				if n.Name == w.Node {
-					waits[i].Node += fmt.Sprintf(" (whose witness holds epoch %d, which the replicas lack; "+
-						"if that is false, restart the office without it)", n.Witnessed)
-				}
-			}
+			waits[i].Node += " (whose witness holds an epoch that the replicas lack; if that is false, restart the office without it)"
 		}
 	}
-	return strings.Join(recovery.Names(waits), ", ")
+	names := strings.Join(recovery.Names(waits), ", ")
+	switch waits[0].Reason {
+	case recovery.LacksThePledge:
+		return fmt.Errorf("nothing is decided until an office or a checker answers: start one of %s", names)
+	case recovery.NobodyHasACopy:
+		return fmt.Errorf("it is saved, but not confirmed until an office or a checker has a copy: start one of %s, or mend its disk", names)
+	}
+	return fmt.Errorf("most replicas have restarted together, and their disks may be old copies: waiting to hear from %s: "+
+		"start each, on an empty folder if its disk is lost, or replace its key if that is gone", names)
 }
 
 // endWaitIfOver notes on the disk which of a cold start's waits are over, so that no later silence brings them back.
 func (g *guard) endWaitIfOver() {
-	if state := g.local(); state.AwaitsReminders() && len(g.view(state).Waits(recovery.Serve)) == 0 {
+	if state := g.local(); state.AwaitsReminders() && len(g.waits(state, recovery.Answer)) == 0 {
 		g.change(func(rules.State) kv.Txn { return rules.EndWait() })
 	}
-	if state := g.local(); state.DoubtsItsDisk() && len(g.view(state).Waits(recovery.Seal)) == 0 && g.settleOwed() == nil {
-		g.change(rules.State.EndDoubt) // A loss is measured first, so that its epoch cannot pass.
+	if state := g.local(); state.DoubtsItsDisk() && len(g.waits(state, recovery.Seal)) == 0 {
+		g.endDoubt()
 	}
 }
 
-// mayReveal reports whether this replica may endorse reveals.
-func (g *guard) mayReveal(state rules.State) bool {
-	return !state.AwaitsReminders() && (!state.DoubtsItsDisk() || len(g.view(state).Waits(recovery.Reveal)) == 0)
+// endDoubt first measures any loss, so that its epoch cannot pass.
+func (g *guard) endDoubt() {
+	size, err := g.sureSizes() // Only what an absent replica may have brought needs them.
+	if (err == nil || !g.local().LacksAReplica()) && g.settleOwed() == nil {
+		g.change(func(state rules.State) kv.Txn { return state.EndDoubt(size) })
+	}
 }
 
-// awaitOffices returns nil once the offices have had their chance to show that the disks are old copies.
-func (g *guard) awaitOffices(ctx context.Context) error {
-	if len(g.awaitWords(ctx, recovery.Extend, func(*recovery.View) {})) > 0 {
-		return errors.New("waiting for the office's reminder")
+// followTheOthers is the task that ends this replica's doubt once a majority has none. They may have heard from a node that
+// has died since. They go on whatever this one does, so its waiting would only leave them no replica to spare.
+func (c companion) followTheOthers(ctx context.Context, state rules.State) error {
+	if !state.DoubtsItsDisk() || c.guard.checkReady() != nil {
+		return nil
 	}
+	asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
+	defer cancel()
+	var sure []string
+	others := c.others()
+	notes, _ := fromEach(others, func(name string) (rules.ColdNotes, error) { return askColdNotes(asking, c.dial(name)) })
+	for i, n := range notes {
+		if n.IsSure() {
+			sure = append(sure, others[i])
+		}
+	}
+	if len(sure) < state.Accord.Majority() {
+		return nil
+	}
+	if err := c.copyEach(ctx, sure); err != nil {
+		return err
+	}
+	c.guard.endDoubt()
 	return nil
 }

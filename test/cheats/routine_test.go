@@ -1,7 +1,6 @@
 package cheats
 
 import (
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -111,38 +110,6 @@ func TestFullVaultsExcuseMoreThanTheDeclaredShareOnlyWhileDrawsAreLate(t *testin
 				c.WaitClosed(c.Progress().Sealed + 1)
 				if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) == 0 != late {
 					t.Errorf("the findings are %+v", found)
-				}
-			})
-		})
-	}
-}
-
-// Vaults prune nothing while a seal waits, and then hold that one long epoch like any other.
-func TestFullVaultsAreExcusedWhileASealWaitsForTheInspection(t *testing.T) {
-	if longtest.Race() && testing.Short() {
-		t.Skip("left to .ci/long")
-	}
-	for absent, excused := range map[string]bool{"checker-2": true, "vault-4": false} {
-		t.Run(absent, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				c := start(t, "--taps=1", "--vaults=5", "--accelerators=1", "--epoch=2s", "--samples=2", "--deadline=2s",
-					"--policy=hold=4")
-				c.WaitSealed(2)
-				c.Kill(c.Names()...)
-				c.Restart(slices.DeleteFunc(c.Names(), func(name string) bool { return name == absent })...)
-				c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
-				time.Sleep(5 * time.Second)
-				long := c.Progress().Sealed + 1
-				c.FillDisk("vault")
-				time.Sleep(30 * time.Second)
-				c.Restart(absent)
-				c.WaitSealed(long + 4)
-				c.MendDisk("vault")
-				c.WaitClosed(long + 6)
-				found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs)
-				inLong := slices.ContainsFunc(found, func(f standing.ComputeAccount) bool { return f.LastEpoch == long })
-				if excused && len(found) > 0 || !excused && !inLong {
-					t.Errorf("epoch %d waited, and the findings are %+v", long, found)
 				}
 			})
 		})

@@ -13,12 +13,12 @@ import (
 )
 
 // One node stays away after a power cut, so that no epoch is sealed during a whole storm.
-func TestNoFaultSpoilsAnEpochThatIsExtended(t *testing.T) {
+func TestNothingIsServedOrSealedInAWaitWhateverTheFaults(t *testing.T) {
 	longtest.Only(t)
-	eachSeed(t, exploreExtension)
+	eachSeed(t, exploreWait)
 }
 
-func exploreExtension(t *testing.T, seed uint64) {
+func exploreWait(t *testing.T, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 3))
 	r := startRun(t, rng)
 	defer r.checker.Close()
@@ -43,8 +43,8 @@ func exploreExtension(t *testing.T, seed uint64) {
 	sealed := r.Progress().Sealed
 	r.rage(rng, []func(*action){func(*action) {}})
 	for _, tap := range r.Names("tap") {
-		if r.healthy.Err() == nil {
-			r.WaitAnswer(tap, bubble.Request("Hello", 1, false))
+		if r.Post(tap, bubble.Request("Hello", 1, false)).Whole() {
+			r.violate("%s serves without a word from %s", tap, absent)
 		}
 	}
 	if now := r.Progress().Sealed; now > sealed {

@@ -11,7 +11,7 @@ import (
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// Every other node goes back, so that the three cannot tell it from a power cut, and serve.
+// Every other node goes back, so that the three cannot tell it from a power cut.
 func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 	longUnderRace(t)
 	for name, test := range map[string]struct {
@@ -55,9 +55,9 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 				var sealed []bubble.Answer
 				if test.waited {
 					c.Crash(c.Names()...)
-					sealed = append(sealed, c.startThreeAfterAPowerCut())
+					c.startThreeAfterAPowerCut()
 					c.Restart("replica-3")
-					c.WaitReady("replica")
+					sealed = append(sealed, c.wantServiceSoon())
 				}
 				for range test.restarts {
 					c.Restart("tap")
@@ -83,8 +83,7 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 				restoreAccord(restored...)
 				c.Heal()
 				c.Restart(restored...)
-				time.Sleep(8 * time.Second)
-				meanwhile := c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+				c.refuseFor(12 * time.Second)
 				if test.late != "" {
 					c.Restart(test.late)
 				}
@@ -121,9 +120,6 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 					c.WantSealed(sealed...)
 				}
 				c.wantNoRecordsLost("no lane has two histories")
-				if !test.expired {
-					c.WantSealed(meanwhile)
-				}
 				c.WaitClosed(c.Progress().Sealed + 2)
 				c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool {
 					return f.Kind() == "concealment" || f.Kind() == "reveal-missed"
@@ -131,22 +127,6 @@ func TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The fourth replica shows the others its history of a lane at once, and they can copy its claim only later.
-func TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
-		c.useALaneTwice()
-		heal := c.CutPort(c.Node("replica-3").Addr, c.Names("replica")[:3]...)
-		c.Restart("replica-3")
-		time.Sleep(6 * time.Second)
-		heal()
-		c.waitRecordsLost("tap-0")
-		time.Sleep(5 * time.Second)
-		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
-	})
 }
 
 // The vaults alone remember the seals, and the tap would use a sealed lane's number again.
@@ -185,7 +165,7 @@ func TestThreeReplicasThatAVaultShowsToBeOldServeNothingUntilTheFourthReturns(t 
 	}
 }
 
-func TestStatusDoesNotCallTheLedgerDownWhileThreeReplicasServe(t *testing.T) {
+func TestStatusDoesNotCallTheLedgerDownWhileThreeReplicasWait(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")

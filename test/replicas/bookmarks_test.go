@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
-	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -276,14 +275,14 @@ func TestThreeReplicasOnCopiesOfTheirLastSecondsDecideNoSlotAgain(t *testing.T) 
 	}
 }
 
-// startThreeAfterAPowerCut leaves the fourth replica dead, and returns an answer that the others have served since.
-func (c *testCluster) startThreeAfterAPowerCut() bubble.Answer {
-	c.Restart(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
-	time.Sleep(8 * time.Second)
-	return c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+// startThreeAfterAPowerCut leaves the fourth replica dead, and returns once the others are waiting for it.
+func (c *testCluster) startThreeAfterAPowerCut() {
+	c.Restart(c.allButTheFourth()...)
+	c.refuseFor(8 * time.Second)
+	c.waitReason("replica-0", "waiting to hear from replica-3:")
 }
 
-func TestThreeSoundReplicasServeAfterAPowerCutAndDecideNothingWithoutTheFourth(t *testing.T) {
+func TestThreeSoundReplicasServeAndDecideNothingAfterAPowerCutWithoutTheFourth(t *testing.T) {
 	longUnderRace(t)
 	for name, end := range map[string]func(*testCluster){
 		"it returns":                 func(*testCluster) {},
@@ -303,18 +302,18 @@ func TestThreeSoundReplicasServeAfterAPowerCutAndDecideNothingWithoutTheFourth(t
 				answers := c.Chat(2)
 				time.Sleep(2 * time.Second)
 				c.Crash(c.Names()...)
-				answers = append(answers, c.startThreeAfterAPowerCut())
+				c.startThreeAfterAPowerCut()
 				for _, name := range c.Names("replica")[:3] { // The wait must outlast the processes that first noted it.
 					c.Restart(name)
-					c.WaitReady(name)
+					c.waitReason(name, "waiting to hear from replica-3:")
 				}
-				time.Sleep(8 * time.Second)
-				answers = append(answers, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
+				c.refuseFor(8 * time.Second)
 				if sealed := c.Progress().Sealed; sealed > 0 {
 					t.Fatalf("epoch %d is sealed", sealed)
 				}
 				end(c)
 				c.Restart("replica-3")
+				answers = append(answers, c.wantServiceSoon())
 				c.WaitSealed(1)
 				c.WantClean()
 				c.WantSealed(answers...)
@@ -322,45 +321,6 @@ func TestThreeSoundReplicasServeAfterAPowerCutAndDecideNothingWithoutTheFourth(t
 			})
 		})
 	}
-}
-
-// In the lost time the tap had opened a lane, which only the fourth replica remembers. A wrong clock gives it that number again.
-func TestALaneThatARestoredTapOpensAgainIsNoFork(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
-		lost, later := c.useALaneTwice()
-		c.Restart("replica-3")
-		c.waitRecordsLost("tap-0")
-		for _, release := range []wire.Release{lost, later} {
-			_, _ = c.Ledger().Complain(t.Context(), release)
-		}
-		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
-		time.Sleep(5 * time.Second)
-		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
-	})
-}
-
-// The lane has one claim, so no restore explains its two histories.
-func TestAForkWhileAReplicaIsAwaitedIsFoundOnceItReturns(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
-		time.Sleep(2 * time.Second)
-		restore := c.backUpAll(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
-		c.Kill("replica-3")
-		restore()
-		c.startThreeAfterAPowerCut()
-		clone := lanewriter.New(t.Context(), c.As("tap-0"), c.receipt(0).Release.Lane)
-		totals := wire.Totals{Bytes: 9}
-		record := wire.Record{Kind: wire.FrameRecord, Conn: 1, Frame: 1, Number: 1, Size: 9, Digest: wire.Hash{1}, Totals: totals}
-		clone.Append([]wire.Record{record}, wire.Counters{Totals: totals, Oldest: 1})
-		time.Sleep(8 * time.Second)
-		c.Restart("replica-3")
-		bubble.Eventually(t, "the finding", func() bool {
-			return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.LaneForked })
-		})
-	})
 }
 
 // Bookmarks could not do this: the dead checker might hold the only one of a cosignature.
@@ -401,29 +361,6 @@ func TestAnEpochThatHasLostRecordsNeverPassesThoughItsTapReturnsLater(t *testing
 		c.waitRecordsLost("tap-0")
 		c.WaitClosed(2)
 		wantUnconfirmed("once it is back")
-	})
-}
-
-// The tap opens its lane while a replica is awaited, and later tries to claim it a second time, so as to pass for a restored one.
-func TestALaneFromTheWaitForAReplicaExcusesNoForgery(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
-		time.Sleep(2 * time.Second)
-		c.Crash(c.Names()...)
-		c.startThreeAfterAPowerCut()
-		forged, tap := c.forge(), c.As("tap-0")
-		rival := &wire.LaneClaim{Lane: forged.Lane, Nonce: wire.Hash{1}, Mask: quorum.New(tap).LaneMask(forged.Lane)}
-		tap.Sign(rival)
-		if results, err := quorum.New(tap).Submit(t.Context(), rival); err != nil || results[0] != quorum.ErrConflict {
-			t.Fatalf("the second claim gives %v, %v", results, err)
-		}
-		c.Restart("replica-3")
-		c.WaitReady("replica")
-		time.Sleep(4 * time.Second)
-		if cause := c.causeOfComplaint(forged); cause != evidence.ReceiptMissing {
-			t.Errorf("a false receipt gives %v", cause)
-		}
 	})
 }
 
@@ -475,7 +412,7 @@ func TestRecordsStayOwedThoughTheReplicasDisksChangeAgain(t *testing.T) {
 			for _, name := range c.Names("replica") {
 				c.Wipe(name)
 				c.Restart(name)
-				c.WaitReady(name)
+				c.waitAnswering(name)
 				time.Sleep(2 * time.Second)
 			}
 		},
@@ -488,7 +425,7 @@ func TestRecordsStayOwedThoughTheReplicasDisksChangeAgain(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				restore()
 				c.Restart("replica")
-				c.WaitReady("replica")
+				c.waitAnswering()
 				change(c, restore)
 				c.Restart("tap")
 				c.waitRecordsLost("tap-0")

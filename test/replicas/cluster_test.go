@@ -169,3 +169,18 @@ func (c *testCluster) waitReason(name, words string) {
 	c.t.Helper()
 	bubble.Eventually(c.t, fmt.Sprintf("%s to say %q", name, words), func() bool { return strings.Contains(fmt.Sprint(c.Ready(name)), words) })
 }
+
+// waitAnswering waits until each of some replicas, or else all, tells how far the ledger has come. It may still be
+// waiting for some node, and take no records.
+func (c *testCluster) waitAnswering(names ...string) {
+	c.t.Helper()
+	if names == nil {
+		names = c.Names("replica")
+	}
+	for _, name := range names {
+		bubble.Eventually(c.t, name+" to answer", func() bool {
+			_, err := c.Ledger().Pinned(name).Status(c.t.Context())
+			return err == nil
+		})
+	}
+}

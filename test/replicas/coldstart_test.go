@@ -62,7 +62,7 @@ func TestNodesThatKeptRunningDoNotStandInForAnAbsentOne(t *testing.T) {
 		restore()
 		c.Restart("replica", "tap", "vault")
 		heal()
-		c.WaitReady("replica")
+		c.waitAnswering()
 		if bubble.Within(30*time.Second, func() bool { return c.Progress().Published > 1 }) {
 			t.Error("epoch 2 has a second root")
 		}

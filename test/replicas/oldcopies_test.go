@@ -111,17 +111,17 @@ func TestReplicasThatStartLongBeforeTheOthersWaitForThem(t *testing.T) {
 	})
 }
 
-func TestSoundReplicasGoOnAfterAColdStartWithoutTheOfficeOrOneTap(t *testing.T) {
+func TestSoundReplicasGoOnAfterAColdStartOnceTheOfficeAndTheTapsAreBack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, shape{replicas: 4, taps: 2}, "--vaults=3", "--samples=4", "--epoch=2s")
 		answers := c.Chat(3)
 		time.Sleep(2 * time.Second)
 		c.Crash("replica", "tap", "office", "checker")
 		c.Restart("replica", "tap-0", "checker")
-		if !bubble.Within(5*time.Second, func() bool { return c.Post("tap-0", bubble.Request("Hello", 5, false)).Whole() }) {
-			t.Fatalf("nothing is served: %v", c.Ready("replica-0"))
-		}
+		c.refuseFor(5 * time.Second)
+		c.waitReason("replica-0", "waiting to hear from office-0, tap-1:")
 		c.Restart("office", "tap-1")
+		answers = append(answers, c.wantServiceSoon())
 		c.WantClean()
 		c.WantSealed(answers...)
 	})
@@ -211,7 +211,7 @@ func TestAReplicaThatAwaitsRemindersVouchesForNoOther(t *testing.T) {
 		c.Kill(late...)
 		c.Heal()
 		c.Restart(late...)
-		c.WaitReady("replica")
+		c.waitAnswering()
 		for _, name := range late { // Only one that has had a cold start takes a tap's word.
 			replica := quorum.New(c.As("tap-0")).Pinned(name)
 			reply, err := replica.RemindOfLane(t.Context(), quorum.LaneSize{Lane: 1, Size: 1000})

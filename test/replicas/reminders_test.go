@@ -110,7 +110,7 @@ func TestReplicasOnOldCopiesSealNothingWhileVaultsThatKnowBetterAreAway(t *testi
 		c.AllowHalt()
 		c.Kill("vault")
 		c.Restart("replica", "tap", "office", "checker")
-		c.WaitReady("replica")
+		c.waitAnswering()
 		for _, name := range c.Names("replica") { // The wait must outlast the disks that first noted it.
 			c.Wipe(name)
 			c.Restart(name)

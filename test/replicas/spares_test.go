@@ -81,7 +81,7 @@ func TestARestoreReversesNoVerdictOfAnUnsettledEpoch(t *testing.T) {
 		c.Kill("vault", "tap", "office", "checker")
 		restore()
 		c.Restart("replica", "tap", "office", "checker")
-		c.WaitReady("replica")
+		c.waitAnswering()
 		time.Sleep(5 * time.Second)
 		if after := c.Epochs()[0].Verdicts(); after != before {
 			t.Fatalf("the verdicts were %+v, and are %+v", before, after)
@@ -123,6 +123,13 @@ func wantLateCopiesTaken(t *testing.T, emptied ...string) {
 		time.Sleep(6 * time.Second)
 		c.Restart("checker-1")
 		time.Sleep(4 * time.Second)
+		if emptied == nil {
+			if _, err := c.Ledger().Epochs(t.Context(), 1, 0); err == nil {
+				t.Error("verdicts are shown while a checker that may have others is away")
+			}
+			c.Wipe("checker-2") // so that the copies can only be checker-1's
+			c.Restart("checker-2")
+		}
 		if after := c.Epochs()[0].Verdicts(); after != before || before.Mismatch == 0 {
 			t.Fatalf("the verdicts were %+v, and are %+v", before, after)
 		}

@@ -78,7 +78,8 @@ func TestNoEpochIsSealedAgainWhileTheOneNodeThatRemembersIsAway(t *testing.T) {
 				c.Kill(keeper)
 				restore()
 				c.Restart(rest...)
-				c.WaitReady("replica")
+				c.waitAnswering()
+				c.refuseFor(3 * time.Second)
 				if bubble.Within(12*time.Second, func() bool { return c.Progress().Published > 1 }) {
 					t.Fatal("epoch 2 has a second root")
 				}
@@ -97,7 +98,7 @@ func TestANodeThatStartsEmptyEndsTheWaitAfterAPowerCut(t *testing.T) {
 		c.Crash(c.Names()...)
 		c.Wipe("checker-2")
 		c.Restart(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "checker-2" })...)
-		c.waitReason("replica-0", "heard from checker-2")
+		c.waitReason("replica-0", "hear from checker-2:")
 		c.Restart("checker-2")
 		c.WaitSealed(4)
 	})

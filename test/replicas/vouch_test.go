@@ -63,7 +63,7 @@ func TestSoundReplicasGoOnAfterAColdStartIfNobodyWhoIsSilentCanKnowBetter(t *tes
 		// Two checkers remember that there is no seal yet.
 		c.Crash("replica", "office", "checker")
 		c.Restart("replica", "office", "checker-0", "checker-1")
-		c.WaitReady("replica")
+		c.waitAnswering()
 
 		// Nobody remembers anything, and nobody is left to ask.
 		c.Kill("replica")
@@ -74,23 +74,26 @@ func TestSoundReplicasGoOnAfterAColdStartIfNobodyWhoIsSilentCanKnowBetter(t *tes
 }
 
 // Before the first seal the office has none to remind the replicas of. It still vouches for them, unless it has lost its disk.
-func TestTheOfficeAndOneCheckerEndAColdStartInTheFirstEpoch(t *testing.T) {
+func TestTheOfficeAndOneCheckerLetTheReplicasAnswerInTheFirstEpoch(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=1h")
 		time.Sleep(2 * time.Second)
 		c.Kill("checker-1", "checker-2", "replica")
 		c.Restart("replica")
-		c.WaitReady("replica")
+		c.waitAnswering()
 
 		c.Crash("replica", "office")
 		c.Restart("replica", "office")
-		c.WaitReady("replica")
+		c.waitAnswering()
 
 		c.Kill("replica")
 		c.Wipe("office")
 		c.Restart("replica", "office")
 		time.Sleep(5 * time.Second)
 		c.waitReason("replica-0", "waiting to hear from checker-1, checker-2")
+		if _, err := c.Ledger().Status(t.Context()); err == nil {
+			t.Error("the replicas answer on one checker's word")
+		}
 	})
 }

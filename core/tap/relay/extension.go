@@ -51,12 +51,3 @@ func (r *Relay) Extended() (awaited []string, ok bool) {
 	slices.Sort(awaited)
 	return slices.Compact(awaited), true
 }
-
-// SealAwaitsInspection reports whether the next seal is waiting for an absent node that the operator does not run.
-func (r *Relay) SealAwaitsInspection() bool {
-	awaited, _ := r.Extended()
-	return slices.ContainsFunc(awaited, func(name string) bool {
-		n, known := r.self.Accord().Directory().Node(name)
-		return known && n.Role != wire.Tap && !n.Role.Inside()
-	})
-}

@@ -4,6 +4,10 @@
 // for that. If fewer did, the start is cold, and only other nodes can know that the disks have gone back. So each
 // [Action] waits until the nodes that might know better have been heard.
 //
+// The offices and the checkers are the replicas' memory. One of them holds a pledge before any slot is decided, and
+// a copy before any fact is shown. So a cold start waits for all of them. It waits for taps and vaults too only if an
+// office or a checker has itself restarted, and so might have an old disk.
+//
 // Package replica fills in a [View], and asks it with [View.Waits]. rules.go has every rule, in one table.
 package recovery
 
@@ -22,15 +26,13 @@ const (
 	JoinWithoutAReplica Action = iota
 	// GiveBookmark is to give other nodes a [Bookmark] to keep.
 	GiveBookmark
-	// Serve is to count in majorities, so that taps can commit.
-	Serve
-	// Commit is to take a tap's new records or its claim to a lane, which needs Serve too.
-	Commit
-	// Decide is to endorse or cosign a value for any slot, or to tell a reader which verdicts there are.
-	Decide
-	// Reveal is to endorse a batch of reveals.
-	Reveal
-	// Seal is to propose or cosign a seal. Once nothing holds that up, the doubt from a cold start is over.
+	// Answer is to count in majorities, so that callers can save facts, and learn how far the ledger has come.
+	Answer
+	// Audit is to decide a slot that is not of the chain, to tell a reader what has been decided, or to let ledger time
+	// run. So while this waits, the replicas have an outage, for which nobody else is late.
+	Audit
+	// Seal is to decide a seal or an amendment, or to give a tap a lane, a lease or room for its records. Those go
+	// together, so that whatever is served can be sealed. Once nothing holds this up, the doubt from a cold start is over.
 	Seal
 	// SealWithoutAReplica is to propose a seal that lacks some replica's report.
 	SealWithoutAReplica
@@ -68,6 +70,7 @@ type Notes struct {
 	InDoubt  bool // it has had a cold start, and a rollback is not ruled out
 	HasPast  bool // the ledger had a lane or a seal at that start
 
+	Pledging    bool          // a slot to which it is pledged has no certificate yet
 	DoubtedFor  time.Duration // in ledger time
 	Sealed      uint64        // the last epoch
 	Pledged     uint64        // the count of the bookmark that a node must hold before a cosignature leaves
@@ -82,6 +85,7 @@ type Node struct {
 	Rack string
 
 	Known    bool // it has been heard at some time, and so may remember something
+	Barred   bool // its key has withdrawn itself, so that it cannot be heard
 	Retiring bool // a tap that is retired, but only from a later epoch
 	Serving  bool // a tap whose lane was live at the cold start
 	Resumed  bool // a tap that has written since then, or has no need to
@@ -116,13 +120,18 @@ func (v *View) Waits(a Action) []Wait { return v.waitsBy(rules, a) }
 
 func (v *View) waitsBy(table []rule, a Action) (waits []Wait) {
 	for _, r := range table {
-		if slices.Contains(r.holdsUp, a) {
+		if r.applies(&v.Notes, a) {
 			for _, name := range r.awaited(v) {
 				waits = append(waits, Wait{name, r.reason})
 			}
 		}
 	}
 	return waits
+}
+
+// MayWait reports false if nothing holds up an action, whatever the nodes have said. It saves filling in a [View].
+func (n *Notes) MayWait(a Action) bool {
+	return slices.ContainsFunc(rules, func(r rule) bool { return r.applies(n, a) })
 }
 
 // Names returns the nodes of some waits, each once.
@@ -172,4 +181,4 @@ func (v *View) parties(such test) int {
 func (n *Node) inspects() bool { return n.Role == wire.Office || n.Role == wire.Checker }
 
 // isSilent reports whether the node may remember something, and has not said so.
-func (n *Node) isSilent() bool { return n.Known && !n.Heard }
+func (n *Node) isSilent() bool { return n.Known && !n.Barred && !n.Heard }

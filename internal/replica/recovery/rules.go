@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -19,10 +20,8 @@ const (
 	LacksAnOrigin
 	MayKnowOfLaterEpochs
 	MayKeepRecords
-	HasWhatIsMissing
-	MayKnowOfASealedLane
 	MayRememberASlot
-	MayKeepVerdicts
+	MayHoldACopy
 	MayRememberASeal
 	MayKeepASeal
 	AsksWitnesses
@@ -34,36 +33,42 @@ const (
 	NobodyHasACopy
 )
 
-// IsAbsence reports whether the wait would end if the node merely ran, and could reach the replica.
-func (r Reason) IsAbsence() bool { return r != KnowsMore && r != AsksWitnesses && r != WitnessIsAhead }
-
+// A rule holds up some actions, at times that the notes tell, until it awaits nobody.
 type rule struct {
 	reason  Reason
 	holdsUp []Action
+	when    func(*Notes) bool
 	awaited func(*View) []string
 }
 
+func (r *rule) applies(n *Notes, a Action) bool { return slices.Contains(r.holdsUp, a) && r.when(n) }
+
 var rules = []rule{
-	{MayKnowOfOldDisks, []Action{JoinWithoutAReplica}, (*View).twoCurrentParties},
-	{KnowsMore, []Action{JoinWithoutAReplica}, (*View).betterInformed},
-	{MayKnowAHistory, []Action{GiveBookmark}, (*View).founders},
-	{LacksAnOrigin, []Action{Serve}, (*View).keepersOfTheOrigin},
-	{MayKnowOfLaterEpochs, []Action{Serve}, (*View).inspectors},
-	{MayKeepRecords, []Action{Serve}, (*View).firstTap},
-	{HasWhatIsMissing, []Action{Commit}, (*View).neededReplicas},
-	{MayKnowOfASealedLane, []Action{Commit}, (*View).vaultsFirst},
-	{MayRememberASlot, []Action{Decide, Reveal, Seal}, (*View).omittedReplicas},
-	{MayKeepVerdicts, []Action{Reveal}, (*View).voters},
-	{MayRememberASeal, []Action{Seal}, (*View).everybody},
-	{MayKeepASeal, []Action{Seal}, (*View).mostVaults},
-	{AsksWitnesses, []Action{Seal}, (*View).askingOffices},
-	{WitnessIsAhead, []Action{Seal}, (*View).contradictedOffices},
-	{MayKnowOfASnapshot, []Action{SealWithoutAReplica}, (*View).twoParties},
-	{OfficeComesFirst, []Action{Extend}, (*View).offices},
-	{LacksThePledge, []Action{Cosign}, (*View).holders},
-	{LacksACopy, []Action{Show, Confirm}, (*View).copiers},
-	{NobodyHasACopy, []Action{Confirm}, (*View).firstCopier},
+	{MayKnowOfOldDisks, []Action{JoinWithoutAReplica}, always, (*View).twoCurrentParties},
+	{KnowsMore, []Action{JoinWithoutAReplica}, always, (*View).betterInformed},
+	{MayKnowAHistory, []Action{GiveBookmark}, founding, (*View).founders},
+	{LacksAnOrigin, []Action{Answer, Audit, Seal}, founding, (*View).keepersOfTheOrigin},
+	{MayKnowOfLaterEpochs, []Action{Answer, Audit, Seal}, restarting, (*View).twoCurrentParties},
+	{MayKeepRecords, []Action{Answer, Audit, Seal}, halted, (*View).firstTap},
+	{MayRememberASlot, []Action{Audit, Seal}, inDoubt, (*View).omittedReplicas},
+	{MayHoldACopy, []Action{Audit, Seal}, inDoubt, (*View).inspectors},
+	{MayRememberASeal, []Action{Seal}, inDoubt, (*View).tapsAndVaults},
+	{MayKeepASeal, []Action{Seal}, inDoubt, (*View).mostVaults},
+	{AsksWitnesses, []Action{Seal}, inDoubt, (*View).askingOffices},
+	{WitnessIsAhead, []Action{Seal}, inDoubt, (*View).contradictedOffices},
+	{MayKnowOfASnapshot, []Action{SealWithoutAReplica}, always, (*View).twoParties},
+	{OfficeComesFirst, []Action{Extend}, always, (*View).offices},
+	{LacksThePledge, []Action{Cosign}, pledging, (*View).holders},
+	{LacksACopy, []Action{Show, Confirm}, always, (*View).copiers},
+	{NobodyHasACopy, []Action{Confirm}, always, (*View).firstCopier},
 }
+
+func always(*Notes) bool       { return true }
+func halted(n *Notes) bool     { return n.Halted }
+func founding(n *Notes) bool   { return n.Halted && n.Founding }
+func restarting(n *Notes) bool { return n.Halted && !n.Founding }
+func inDoubt(n *Notes) bool    { return n.InDoubt }
+func pledging(n *Notes) bool   { return n.Pledging }
 
 const (
 	// ReminderWait is how long a replica waits for nodes that it can do without. A running node is heard within that.
@@ -100,18 +105,10 @@ func (v *View) keepersOfTheOrigin() []string {
 
 // threeParties makes a genesis wait for every office and checker. After a while three parties will do, as for an audit.
 func (v *View) threeParties(done test) []string {
-	if !v.Halted || !v.Founding || v.Waited >= ReminderWait && v.parties(done) >= 3 {
+	if v.Waited >= ReminderWait && v.parties(done) >= 3 {
 		return nil
 	}
 	return v.names(func(n *Node) bool { return n.inspects() && !done(n) })
-}
-
-// inspectors makes any other replica serve only on the word of [View.twoCurrentParties], after a cold start.
-func (v *View) inspectors() []string {
-	if !v.Halted || v.Founding {
-		return nil
-	}
-	return v.twoCurrentParties()
 }
 
 // firstTap makes a replica wait briefly for the taps that were serving, and longer for one of them. Only they know what
@@ -119,25 +116,10 @@ func (v *View) inspectors() []string {
 func (v *View) firstTap() []string {
 	isTap := func(n *Node) bool { return n.Role == wire.Tap && n.Known && !n.Retiring }
 	heard := func(n *Node) bool { return isTap(n) && (n.Heard || n.Resumed) }
-	if !v.Halted || v.Waited >= TapWait || v.Waited >= ReminderWait && v.any(heard) {
+	if v.Waited >= TapWait || v.Waited >= ReminderWait && v.any(heard) {
 		return nil
 	}
 	return v.names(func(n *Node) bool { return isTap(n) && !heard(n) && n.Serving })
-}
-
-// neededReplicas makes a replica that knows its disk to be old take no records, until it has copied from those without which it
-// caught up. They may have sealed another history of the lane, and the new records would then be lost.
-func (v *View) neededReplicas() []string {
-	return v.names(func(n *Node) bool { return v.Behind && n.Omitted })
-}
-
-// vaultsFirst lets the vaults say so first, unless a rollback is ruled out. They are heard only once a tap is, and nothing can be
-// served without them anyway.
-func (v *View) vaultsFirst() []string {
-	if len(v.omittedReplicas()) == 0 {
-		return nil
-	}
-	return v.silentVaults()
 }
 
 // omittedReplicas makes every slot wait for the replicas without which this one has caught up. They may be the only
@@ -149,48 +131,46 @@ func (v *View) omittedReplicas() []string {
 	return v.names(func(n *Node) bool { return n.Omitted })
 }
 
-// MayHaveMissedASeal reports whether a replica that is awaited may have a seal of which a tap knows nothing, or another history
-// of its lane. The tap must then write to a new lane, so this holds up no action.
-func (v *View) MayHaveMissedASeal(tap string) bool {
-	ran := func(n *Node) bool { return n.Name == tap && n.KeptRunning }
-	return len(v.omittedReplicas()) > 0 && !(v.heardEveryPledge() && v.any(ran))
+// inspectors makes a replica wait for every office and checker, for ever. Any may be the only one that holds a pledge or a
+// copy, since even those that kept running may have been cut off. One that has lost its disk is heard once it starts
+// on an empty folder.
+func (v *View) inspectors() []string {
+	return v.names(func(n *Node) bool { return n.inspects() && n.isSilent() })
 }
 
-// voters makes reveals wait for every checker, or for two that kept running. Any verdict that the replicas have forgotten
-// has the vote of one of those, which brings its copy.
-func (v *View) voters() []string {
-	unsure := func(n *Node) bool { return n.Role == wire.Checker && n.Known && !n.KeptRunning }
-	if !v.InDoubt || v.parties(unsure) < 2 {
-		return nil
+// tapsAndVaults makes a seal wait for those too, unless no seal is forgotten. Vaults hear only through taps, so they are
+// also spared if every tap has kept running.
+func (v *View) tapsAndVaults() []string {
+	var awaited []string
+	if !v.forgotNoSeal() {
+		awaited = v.silentTaps()
 	}
-	return v.names(func(n *Node) bool { return unsure(n) && !n.Heard })
+	if !v.sparesVaults() {
+		awaited = append(awaited, v.silentVaults()...)
+	}
+	return awaited
 }
 
-// everybody makes a seal wait for every node, for ever. Any may be the only one that remembers a seal, since even those
-// that kept running may have been cut off from it. One that has lost its disk is heard once it starts on an empty folder.
-//
-// Taps and vaults are spared if no seal is forgotten. Vaults hear only through taps, so they are also spared if
-// every tap has kept running.
-func (v *View) everybody() []string {
-	if !v.InDoubt {
-		return nil
+func (v *View) silentTaps() []string {
+	return v.names(func(n *Node) bool { return n.Role == wire.Tap && n.isSilent() && !n.Retiring })
+}
+
+// silentVaults names the taps instead while none is heard, since the vaults may then be running.
+func (v *View) silentVaults() []string {
+	vaults := v.names(func(n *Node) bool { return n.Role == wire.Vault && n.isSilent() })
+	if taps := v.silentTaps(); len(vaults) > 0 && len(taps) > 0 && !v.any(func(n *Node) bool { return n.Role == wire.Tap && n.Heard }) {
+		return taps
 	}
-	sparesTaps, sparesVaults := v.forgotNoSeal(), v.sparesVaults()
-	return v.names(func(n *Node) bool {
-		spared := n.Role == wire.Tap && sparesTaps || n.Role == wire.Vault && sparesVaults
-		return n.isSilent() && !n.Retiring && !spared
-	})
+	return vaults
 }
 
 // forgotNoSeal reports whether the replica is sure to remember each seal and amendment that it has cosigned.
 func (v *View) forgotNoSeal() bool { return !v.ForgotChain && v.heardEveryPledge() }
 
 // heardEveryPledge reports whether the latest pledge is sure to be in a bookmark that has come back. Each is held by an
-// office or a checker, or else by every tap. So all offices and checkers and one tap know of each, if they kept running.
+// office or a checker, so it is if all of those kept running.
 func (v *View) heardEveryPledge() bool {
-	unsure := func(n *Node) bool { return n.inspects() && (!n.KeptRunning || n.Epoch+1 < v.Sealed) }
-	tapRan := func(n *Node) bool { return n.Role == wire.Tap && !n.Retiring && n.KeptRunning }
-	return v.any(tapRan) && !v.any(unsure)
+	return !v.any(func(n *Node) bool { return n.inspects() && !n.Barred && (!n.KeptRunning || n.Epoch+1 < v.Sealed) })
 }
 
 func (v *View) everyTapRan() bool {
@@ -203,17 +183,12 @@ func (v *View) sparesVaults() bool { return v.forgotNoSeal() || v.everyTapRan() 
 // that is fewer. Six of nine confirm nothing, but they can open what was served before, so its audit must go on.
 func VaultsToHear(vaults int) int { return min(vaults/2+1, max(2, min(vaults, 9)-2)) }
 
-// mostVaults makes a seal wait for vaults that [View.everybody] spares: briefly for all, and for a day for
+// mostVaults makes a seal wait for vaults that [View.tapsAndVaults] spares: briefly for all, and for a day for
 // [VaultsToHear]. The operator can thereby put off the seal, but then serves nothing either.
 func (v *View) mostVaults() []string {
-	if !v.InDoubt || !v.sparesVaults() || v.DoubtedFor >= evidence.LongestPutOff {
+	if !v.sparesVaults() || v.DoubtedFor >= evidence.LongestPutOff {
 		return nil
 	}
-	return v.silentVaults()
-}
-
-// silentVaults returns those that are silent, or none once a brief wait is over and [VaultsToHear] are heard.
-func (v *View) silentVaults() []string {
 	vaults, heard, places, inRack := 0, 0, 0, map[string]int{}
 	for _, n := range v.Nodes {
 		if n.Role != wire.Vault {
@@ -235,19 +210,19 @@ func (v *View) silentVaults() []string {
 	if enough && v.Waited >= ReminderWait {
 		return nil
 	}
-	return v.names(func(n *Node) bool { return n.Role == wire.Vault && n.isSilent() })
+	return v.silentVaults()
 }
 
 // askingOffices makes a seal wait until the offices have asked their outside witnesses. A witness cannot prove what it
 // says, so it does not hold up an accord's first start.
 func (v *View) askingOffices() []string {
-	return v.names(func(n *Node) bool { return v.InDoubt && v.HasPast && n.Witnessed == math.MaxUint64 })
+	return v.names(func(n *Node) bool { return v.HasPast && n.Witnessed == math.MaxUint64 })
 }
 
 // contradictedOffices makes a seal wait while an office's witness holds an epoch that the replicas lack.
 func (v *View) contradictedOffices() []string {
 	return v.names(func(n *Node) bool {
-		return v.InDoubt && v.HasPast && n.Witnessed > v.Sealed && n.Witnessed != math.MaxUint64
+		return v.HasPast && n.Witnessed > v.Sealed && n.Witnessed != math.MaxUint64
 	})
 }
 
@@ -257,11 +232,11 @@ func (v *View) contradictedOffices() []string {
 // Replicas that were restored together with their memory take that for a pause, and have no cold start. Two of them
 // and one that was cut off would otherwise seal an epoch a second time, while the fourth is absent.
 func (v *View) twoParties() []string {
-	known := func(n *Node) bool { return n.Known }
+	known := func(n *Node) bool { return n.Known && !n.Barred }
 	if v.parties(known) < 2 || v.parties(func(n *Node) bool { return n.Known && n.Fresh }) >= 2 {
 		return nil
 	}
-	return v.names(func(n *Node) bool { return n.inspects() && n.Known && !n.Fresh })
+	return v.names(func(n *Node) bool { return n.inspects() && known(n) && !n.Fresh })
 }
 
 // offices gives the offices a moment after any start, even if the replica has never heard of them, since its disk may be
@@ -270,19 +245,20 @@ func (v *View) offices() []string {
 	return v.names(func(n *Node) bool { return v.Waited < ReminderWait && n.Role == wire.Office && !n.Heard })
 }
 
-// holders makes a cosignature wait until an office or a checker holds the replica's pledge, or else every tap does. A node
-// that is cut off from the replicas cannot tell that from their outage. Without this it could therefore never say that
-// they had decided nothing.
+// holders makes a cosignature wait until an office or a checker holds the replica's pledge. A node that is cut off from
+// the replicas cannot tell that from their outage. Without this it could therefore never say that they had decided nothing.
 //
 // If no office or checker was ever heard, none could vouch for this replica without first getting the pledge.
 func (v *View) holders() []string {
-	lacks := func(n *Node) bool { return n.Known && n.Holds < v.Pledged }
-	holds := func(n *Node) bool { return n.inspects() && n.Holds >= v.Pledged }
-	if v.any(holds) || !v.any(func(n *Node) bool { return n.Role == wire.Tap && lacks(n) }) ||
-		!v.any(func(n *Node) bool { return n.inspects() && n.Known }) {
+	return v.oneInspector(func(n *Node) bool { return n.Holds >= v.Pledged })
+}
+
+// oneInspector returns every office and checker, unless one of them passes a test.
+func (v *View) oneInspector(done test) []string {
+	if v.any(func(n *Node) bool { return n.inspects() && done(n) }) {
 		return nil
 	}
-	return v.names(func(n *Node) bool { return (n.inspects() || n.Role == wire.Tap) && lacks(n) })
+	return v.names(func(n *Node) bool { return n.inspects() && n.Known && !n.Barred })
 }
 
 // copiers makes a fact that nobody would make again wait until it is on the disk of each office and checker that is in
@@ -293,8 +269,5 @@ func (v *View) copiers() []string {
 
 // firstCopier makes a confirmation wait for at least one copy. An exhibit does not, or their absence would hide a violation.
 func (v *View) firstCopier() []string {
-	if v.any(func(n *Node) bool { return n.inspects() && n.Synced >= v.Revision }) {
-		return nil
-	}
-	return v.names(func(n *Node) bool { return n.inspects() && n.Known })
+	return v.oneInspector(func(n *Node) bool { return n.Synced >= v.Revision })
 }

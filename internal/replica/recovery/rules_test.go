@@ -34,7 +34,7 @@ type promise struct {
 }
 
 var promises = []promise{
-	{"no epoch is sealed again while any node remembers its seal", func(w *world) bool {
+	{"nothing is served or sealed while any node remembers a seal that the replicas lack", func(w *world) bool {
 		remembered := w.remembering(anybody) > 0 || w.omits
 		return w.forgot && remembered && !w.isTold(anybody) && w.wasCosigned() && w.may(Seal, w.after())
 	}},
@@ -76,7 +76,7 @@ var promises = []promise{
 		}
 		v := w.after()
 		v.Behind = w.isTold(func(m *member) bool { return m.role != wire.Vault && m.state == running }) // Disks may lag.
-		return w.may(Decide, v)
+		return w.may(Audit, v)
 	}},
 	{"three old disks wait for the fourth replica, if three parties know better", func(w *world) bool {
 		if !w.forgot || !w.omits || w.ignoresVaults() || w.remembering(inspects) < 3 {
@@ -85,8 +85,8 @@ var promises = []promise{
 		knows := func(m *member) bool { return m.remembers() && w.speaks(m) }
 		return w.may(JoinWithoutAReplica, w.each(w.after(), knows, func(n *Node) { n.KnowsMore = true }))
 	}},
-	{"nothing is served on disks that lack a seal, if three parties remember it", func(w *world) bool {
-		return w.forgot && !w.ignoresVaults() && w.remembering(inspects) >= 3 && !w.isTold(inspects) && w.may(Serve, w.after())
+	{"no reader is answered from disks that lack a seal, if three parties remember it", func(w *world) bool {
+		return w.forgot && !w.ignoresVaults() && w.remembering(inspects) >= 3 && !w.isTold(inspects) && w.may(Answer, w.after())
 	}},
 	{"nor before a tap that runs and remembers it is heard", func(w *world) bool {
 		if !w.forgot || w.ignoresVaults() || !w.isTold(is(wire.Tap)) || w.isTold(inspects) {
@@ -94,11 +94,10 @@ var promises = []promise{
 		}
 		v := w.each(w.after(), is(wire.Tap), func(n *Node) { n.Word = Word{} })
 		v.Waited = 0
-		return w.may(Serve, v)
+		return w.may(Answer, v)
 	}},
-	{"no reveal is decided again while both checkers that voted have their copies", func(w *world) bool {
-		checker := is(wire.Checker)
-		return w.forgot && !w.ignoresVaults() && w.remembering(checker) >= 2 && !w.isTold(checker) && w.may(Reveal, w.after())
+	{"no verdict is decided or read while an office or a checker that may have its only copy is away", func(w *world) bool {
+		return w.forgot && !w.ignoresVaults() && w.remembering(inspects) >= 1 && !w.isTold(inspects) && w.may(Audit, w.after())
 	}},
 	{"a second genesis gives out no bookmark, if two parties remember the first", func(w *world) bool {
 		if w.ignoresVaults() || w.remembering(inspects) < 2 || w.isTold(inspects) {
@@ -115,7 +114,7 @@ var promises = []promise{
 		}
 		v := w.before(Word{Heard: true, Holds: 1})
 		v.Notes = Notes{Founding: true, Halted: true, InDoubt: true}
-		return w.may(Serve, w.each(v, anybody, func(n *Node) { n.Known = false }))
+		return w.may(Answer, w.each(v, anybody, func(n *Node) { n.Known = false }))
 	}},
 	{"no fact is shown or confirmed before it is on the disk of each office and checker that is in touch", func(w *world) bool {
 		slow := func(m *member) bool { return m.inspects() && !m.cutOff && m.state == restarted }
@@ -134,17 +133,6 @@ var promises = []promise{
 		v.Revision = 1
 		return w.may(Confirm, v)
 	}},
-	{"nothing is committed on disks that are known to be old, while an absent replica has the rest", func(w *world) bool {
-		v := w.after()
-		v.Behind = w.isTold(anybody)
-		return w.forgot && w.omits && v.Behind && w.may(Commit, v)
-	}},
-	{"nor before the vaults that run and remember more are heard", func(w *world) bool {
-		if !w.forgot || !w.omits || !w.isTold(is(wire.Vault)) || w.count(func(m *member) bool { return m.state == old && m.inspects() }) == 0 {
-			return false
-		}
-		return w.may(Commit, w.each(w.after(), is(wire.Vault), func(n *Node) { n.Word = Word{} }))
-	}},
 
 	// The rest are broken by a rule that waits for too much.
 	{"sound disks wait for no node that is there, and can be heard", func(w *world) bool {
@@ -152,29 +140,32 @@ var promises = []promise{
 			return false
 		}
 		v := w.after()
-		for _, a := range []Action{JoinWithoutAReplica, Serve, Commit, Decide, Reveal, Seal, Extend} {
+		for _, a := range []Action{JoinWithoutAReplica, Answer, Audit, Seal, Extend} {
 			for _, wait := range v.waitsBy(w.table, a) {
 				i := slices.IndexFunc(w.members, func(m member) bool { return m.name == wait.Node })
-				if !wait.Reason.IsAbsence() || i < 0 && !w.omits || i >= 0 && w.speaks(&w.members[i]) {
+				if i < 0 && !w.omits || i >= 0 && w.speaks(&w.members[i]) {
 					return true
 				}
 			}
 		}
 		return false
 	}},
-	{"sound disks serve without any one node, after a power cut", func(w *world) bool {
+	{"sound disks take the amendment that replaces any one node, after a power cut", func(w *world) bool {
 		if !w.sound || w.count(isAbsent) > 1 || w.count((*member).isCurrent) < len(w.members) {
 			return false
 		}
 		v := w.after()
-		return !w.may(JoinWithoutAReplica, v) || !w.may(Serve, v) || !w.may(Commit, v)
+		return !w.may(JoinWithoutAReplica, v) || !w.may(Answer, v)
 	}},
-	{"sound disks seal without a replica, or a tap, and a vault, if all else has kept running", func(w *world) bool {
+	{"sound disks serve and seal without any taps and a vault, or without a replica, if all else has kept running", func(w *world) bool {
 		ran := func(role wire.Role) int {
 			return w.count(func(m *member) bool { return m.role == role && m.state == running })
 		}
-		return w.sound && ran(wire.Office)+ran(wire.Checker) == 4 && ran(wire.Vault) >= 2 &&
-			(ran(wire.Tap) == 2 || ran(wire.Tap) == 1 && !w.omits) && !w.may(Seal, w.after())
+		up := func(role wire.Role) int {
+			return w.count(func(m *member) bool { return m.role == role && w.speaks(m) })
+		}
+		return w.sound && ran(wire.Office)+ran(wire.Checker) == 4 && up(wire.Vault) >= 2 &&
+			(ran(wire.Tap) == 2 || !w.omits) && !w.may(Seal, w.after())
 	}},
 }
 
@@ -213,10 +204,10 @@ func TestEachRuleIsNeededForSomePromise(t *testing.T) {
 	}
 	// To save time, each removal is tried only against the promise that the rule is for, and where the office is as given.
 	needs := map[Reason]struct{ promise, office int }{
-		MayRememberASeal: {0, 4}, LacksThePledge: {0, 5}, MayKeepASeal: {1, 2}, AsksWitnesses: {2, 2}, WitnessIsAhead: {2, 2},
+		MayRememberASeal: {0, 2}, LacksThePledge: {0, 5}, MayKeepASeal: {1, 2}, AsksWitnesses: {2, 2}, WitnessIsAhead: {2, 2},
 		MayKnowOfASnapshot: {3, 4}, OfficeComesFirst: {4, 0}, MayRememberASlot: {5, 2}, MayKnowOfOldDisks: {6, 4}, KnowsMore: {6, 0},
-		MayKnowOfLaterEpochs: {7, 4}, MayKeepRecords: {8, 2}, MayKeepVerdicts: {9, 0}, MayKnowAHistory: {10, 4},
-		LacksAnOrigin: {11, 5}, LacksACopy: {12, 0}, NobodyHasACopy: {13, 5}, HasWhatIsMissing: {14, 2}, MayKnowOfASealedLane: {15, 2},
+		MayKnowOfLaterEpochs: {7, 4}, MayKeepRecords: {8, 2}, MayHoldACopy: {9, 4}, MayKnowAHistory: {10, 4},
+		LacksAnOrigin: {11, 5}, LacksACopy: {12, 0}, NobodyHasACopy: {13, 5},
 	}
 	for i, r := range rules {
 		t.Run(fmt.Sprint("reason ", r.reason), func(t *testing.T) {

@@ -173,7 +173,7 @@ func (w *world) after() *View {
 // before returns a replica's view when something happens. Each node that is not cut off has the given word.
 func (w *world) before(word Word) *View {
 	v := w.after()
-	v.Notes, v.Nodes[0].Omitted = Notes{Pledged: 1}, false
+	v.Notes, v.Nodes[0].Omitted = Notes{Pledged: 1, Pledging: true}, false
 	for i, m := range w.members {
 		v.Nodes[i+1].Word = Word{Heard: true}
 		if !m.cutOff && m.role != wire.Vault {

@@ -152,8 +152,8 @@ func (s State) admitLane(claim *wire.LaneClaim) error {
 	if claim.Lane.Number == 0 || s.IsClaimed(claim.Lane) {
 		return nil
 	}
-	if err := s.checkNumber(claim.Lane); err != nil {
-		return err
+	if claim.Lane.Number < s.LatestLane(tap) { // The tap then asks for another.
+		return ErrConflict
 	}
 	if _, listedAgain := s.Accord.Directory().StayingNode(tap); s.isRetired(tap) && !listedAgain {
 		return fmt.Errorf("an amendment has retired %s", tap)

@@ -52,11 +52,7 @@ func (s State) NextBookmark(size func(wire.LaneID) uint64) (*recovery.Bookmark, 
 			b.Lanes = append(b.Lanes, recovery.LaneEnd{Lane: id, Tag: claim.Tag(), Size: records})
 		}
 	}
-	change := put(countKey.entry(b.Count))
-	for _, end := range b.Lanes {
-		change.Put = append(change.Put, s.oweIfServed(end)...)
-	}
-	return b, change
+	return b, put(countKey.entry(b.Count))
 }
 
 // chainPledged returns a [recovery.Bookmark.Chain].
@@ -81,9 +77,6 @@ func (s State) PledgeTo(chosen *evidence.Certificate) (kv.Txn, error) {
 
 // Pledged returns the least count of a bookmark that has every pledge.
 func (s State) Pledged() uint64 { return pledgedKey.get(s) }
-
-// IsPledging reports whether a slot with a pledge has no certificate yet.
-func (s State) IsPledging() bool { return cosigned.any(s) }
 
 // awaitBookmarks returns the notes by which each node's next bookmark is compared with the disk as it is now. They keep
 // the count of an earlier cold start, for a node that has been silent since.

@@ -21,7 +21,7 @@ type ColdNotes struct {
 	reminders   []string
 	awaitedTaps []string      // see [State.AwaitsRecords]
 	absent      []string      // see [State.AbsentReplicas]
-	reopened    []wire.LaneID // see [State.IsReopened]
+	reopened    []wire.LaneID // see [State.isReopened]
 	lanes       []ClosedLane  // each with its size at a cold start, and the date of that or 0
 }
 
@@ -36,6 +36,9 @@ func (n *ColdNotes) Code(c *canon.Coder) {
 	canon.List(c, &n.reopened, (*wire.LaneID).Code)
 	canon.List(c, &n.lanes, (*ClosedLane).code)
 }
+
+// IsSure reports whether the replica has a history, and no doubt of it.
+func (n *ColdNotes) IsSure() bool { return n.established && !n.inDoubt }
 
 // ColdNotes returns this replica's.
 func (s State) ColdNotes() *ColdNotes {
@@ -125,14 +128,14 @@ func (s State) inheritDoubt(sources []ColdNotes) (notes []kv.Entry) {
 		}
 	}
 	inDoubt := len(notes) > 0 || count(func(n ColdNotes) bool { return n.inDoubt }) >= enough
-	if inDoubt && !s.DoubtsItsDisk() {
-		notes = slices.Concat(notes, s.beginDoubt(), s.awaitBookmarks())
+	if inDoubt { // Such sources vouch for nobody, so a replica that is starting goes on to note a cold start of its own.
+		notes = append(notes, s.beginDoubt()...)
 	}
 	holders := map[wire.LaneID]int{}
 	for _, n := range sources {
 		for _, id := range slices.Compact(slices.SortedFunc(slices.Values(n.reopened), wire.LaneID.Compare)) {
 			holders[id]++
-			if holders[id] == enough && !s.IsReopened(id) && s.LaneClaim(id) != nil {
+			if holders[id] == enough && !s.isReopened(id) && s.LaneClaim(id) != nil {
 				notes = append(notes, reopened.at(id).entry(""))
 			}
 		}

@@ -39,7 +39,7 @@ import (
 //     Until then openings are still taken. An operator could hold that up through its taps or its vaults, so service
 //     stops once half a further window has gone by, and the epoch is overdue.
 //  6. While a replica has no room for an epoch's openings, all three times keep moving. So they do while a tap holds one
-//     that the replica may not record until absent nodes are heard.
+//     that the replica may not record until an office or a checker holds its pledge.
 //
 // For example, take a window of 100 s and an Overdue of 180 s. An epoch with four challenges is drawn
 // at 0 s, so it is due at 100 s and overdue at 280 s.

@@ -66,3 +66,10 @@ func (s State) DrawHeldUntil(epoch uint64) (until time.Duration) {
 	}
 	return until
 }
+
+// UndrawnTooLong reports whether the oldest epoch that lacks its draw has been overdue for the policy's whole Patience.
+// Until then an absent office stops no link.
+func (s State) UndrawnTooLong() bool {
+	drawn, sealed, policy := s.LastDrawn(), s.LastSealed(), s.OpenPolicy()
+	return evidence.Between(s.Accord, drawn+1, sealed) > evidence.SaturatingAdd(policy.Overdue.Duration, policy.LongestWait())
+}

@@ -136,7 +136,7 @@ func (s State) mayDate(e *evidence.Exhibit) bool {
 	}
 	// The claim that explains a fork may still be with the absent replica alone.
 	id := wire.LaneID{Tap: e.Subject, Number: e.Number}
-	if e.Cause == evidence.LaneForked && (s.wasUsedTwice(id) || s.IsReopened(id) && s.LacksAReplica()) {
+	if e.Cause == evidence.LaneForked && (s.wasUsedTwice(id) || s.isReopened(id) && s.LacksAReplica()) {
 		return false
 	}
 	return !s.reusesProbes(e) && (e.Cause != evidence.ReceiptMissing || !s.InDoubt(e.NonInclusion))

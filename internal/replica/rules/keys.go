@@ -151,12 +151,11 @@ var (
 	// owed/TAP/LANE says what a bookmark had of a lane that now has less. It stays once that is settled.
 	owed = byLane(own+"owed/", record((*debt).code))
 
-	// absent/REPLICA is "yes" while that replica is awaited, and reopened/TAP/LANE is there if the lane was claimed meanwhile.
-	absent   = prefix[string]{own + "absent/", text}
-	reopened = byLane(own+"reopened/", text)
+	// absent/REPLICA is "yes" while that replica is awaited.
+	absent = prefix[string]{own + "absent/", text}
 
-	// before-wait/TAP holds the tap's latest lane at the last cold start that lacked a replica.
-	beforeWait = prefix[uint64]{own + "before-wait/", expiredKey.codec}
+	// reopened/TAP/LANE is there if the lane was claimed during such a wait: see oldwaits.go.
+	reopened = byLane(own+"reopened/", text)
 
 	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.
 	cosigned = prefix[*evidence.Endorsement]{own + "cosigned/", statement[evidence.Endorsement]()}
@@ -187,7 +186,7 @@ var (
 	lengths    = byEpoch(own+"length/", timestamp)
 	expiredKey = key[uint64]{own + "expired", record(func(epoch *uint64, c *canon.Coder) { c.U64(epoch) })}
 
-	// extended/EPOCH holds the age up to which a wait for absent nodes has kept the epoch in service.
+	// extended/EPOCH holds the age up to which a wait for absent nodes has kept the epoch in service: see oldwaits.go.
 	extendedTo = byEpoch(own+"extended/", timestamp)
 
 	// attended/EPOCH holds for how much of that length this replica knows an office to have been up.

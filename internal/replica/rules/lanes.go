@@ -9,8 +9,8 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file says which lanes there are. A tap's lanes have consecutive numbers, but for skips to a [wire.DatedLane]
-// (absent.go says why). A skipped number can still get a claim, from a replica that was absent, until a seal has a later lane.
+// This file says which lanes there are. A tap's lanes have consecutive numbers, but for skips to a dated number
+// (see [wire.LaneID.IsDated]). A skipped number can still get a claim, from a replica that was absent, until a seal has a later lane.
 
 // LatestLane returns the number of a tap's latest lane, or 0 if it has never claimed one.
 func (s State) LatestLane(tap string) uint64 { return laneClaims.under(tap).lastNumber(s) }

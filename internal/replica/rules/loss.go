@@ -105,23 +105,25 @@ func (s State) RolledBack() (why string, marked bool) { return lostKey.lookup(s)
 // NoteColdStart returns the change that makes this replica wait for reminders, and notes how far each tap's lanes then reached.
 // It has caught up without the absent replicas.
 func (s State) NoteColdStart(sizes map[wire.LaneID]uint64, absent ...string) kv.Txn {
-	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
-	change.Put = slices.Concat(change.Put, s.beginDoubt(), s.awaitBookmarks(), s.awaitRecords(), noteAbsent(absent...))
+	change, size := s.noteFound(sizes), func(id wire.LaneID) uint64 { return sizes[id] }
+	change.Put = slices.Concat(change.Put, []kv.Entry{waitingKey.entry("yes")},
+		s.beginDoubt(), s.awaitBookmarks(), s.awaitRecords(), noteAbsent(absent...), s.noteColdEnds(size))
+	return change
+}
+
+// noteColdEnds returns the notes of how far each open lane, and each tap's last, reaches by the word of disks alone.
+func (s State) noteColdEnds(size func(wire.LaneID) uint64) (notes []kv.Entry) {
+	lanes := s.OpenLanes()
 	for _, tap := range s.tapsInService() {
-		if len(absent) > 0 || s.LacksAReplica() {
-			change.Put = append(change.Put, beforeWait.named(tap).entry(s.LatestLane(tap)))
-		}
 		if latest := s.LatestLane(tap); latest > 0 || s.LastSealed() > 0 { // The first start of all is cold too, and puts no lane in doubt.
 			lanes = append(lanes, wire.LaneID{Tap: tap, Number: latest})
 		}
 	}
 	for _, id := range lanes {
 		closed, _ := s.Closed(id)
-		change.Put = append(change.Put, coldSizes.at(id).entry(max(sizes[id], closed.Size)), coldEpochs.at(id).entry(s.coldEpoch()))
+		notes = append(notes, coldSizes.at(id).entry(max(size(id), closed.Size)), coldEpochs.at(id).entry(s.coldEpoch()))
 	}
-	found := s.noteFound(sizes)
-	change.Put, change.DeletePrefix = append(change.Put, found.Put...), append(change.DeletePrefix, found.DeletePrefix...)
-	return change
+	return notes
 }
 
 // coldEpoch returns the epoch by which to date a cold start that happens now. An amendment that this replica has only heard of may
@@ -200,10 +202,10 @@ func (s State) hasLaterKey(release *wire.Release, cold wire.LaneID) bool {
 }
 
 // TidyColdNotes deletes the notes on lanes that have grown since the cold start, and so cannot have lost their ends in it. It gives
-// the present date to those that have none. Growth shows nothing while a replica is awaited, whose seal may have closed the lane.
+// the present date to those that have none. Growth shows nothing during the doubt, in which no tap can cause it.
 func (s State) TidyColdNotes(size func(wire.LaneID) uint64) (change kv.Txn) {
 	for _, id := range coldSizes.lanes(s) {
-		if s.IsOpen(id) && !coldTap(id.Tap).exists(s) && !s.LacksAReplica() && size(id) > coldSizes.at(id).get(s) {
+		if s.IsOpen(id) && !coldTap(id.Tap).exists(s) && !s.DoubtsItsDisk() && size(id) > coldSizes.at(id).get(s) {
 			change.DeletePrefix = append(change.DeletePrefix, coldSizes.at(id).name, coldEpochs.at(id).name)
 		} else if !coldEpochs.at(id).exists(s) {
 			change.Put = append(change.Put, coldEpochs.at(id).entry(s.coldEpoch()))

@@ -128,7 +128,7 @@ func TestTheScenariosCatchPlantedFaults(t *testing.T) {
 		{"blame the office for a draw that was held", "deadline_draws", "delays.go", "if paced ||", "if paced && false ||"},
 		{"never close a lane", "seal_lanes", "seal.go", "Fence: s.HasGap(id)", "Fence: false"},
 		{"endorse a seal that does not follow", "seal_forged", "seal.go", "evidence.CheckFollows(seal, previous), ", ""},
-		{"count time beyond the service limit", "seal_length", "seal.go", "min(age, s.ServiceLimitOf(epoch))", "age"},
+		{"count time beyond the service limit", "seal_length", "seal.go", "min(age, s.servedUntil(epoch))", "age"},
 		{"ignore what was served after a cut", "seal_length", "seal.go", "report.Length += s.servedAfterCut(previous, previousAge)", ""},
 		{"rename a key", "keys", "keys.go", `own+"review/"`, `own+"progress/"`},
 	} {

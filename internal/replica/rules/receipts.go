@@ -91,7 +91,7 @@ func (s State) HasClaim(claim *wire.LaneClaim) bool {
 // While the lane is kept open, its end may also be on the absent replica alone: see closing.go.
 func (s State) InDoubt(p *evidence.NonInclusionProof) bool {
 	r := &p.Release
-	if s.wasUsedTwice(r.Lane) { // See absent.go.
+	if s.wasUsedTwice(r.Lane) { // See oldwaits.go.
 		return true
 	}
 	if p.Head == nil && p.Closing == nil && wire.CountSigners(p.Fences) < len(s.Accord.Replicas()) {

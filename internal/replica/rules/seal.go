@@ -34,7 +34,7 @@ import (
 // SealSlack is how long taking a cut or publishing a seal may take without adding to an epoch's length.
 const SealSlack = time.Second
 
-// ServiceLimit returns the age of the open epoch at which replicas refuse the taps' appends, unless they extend it (extension.go).
+// ServiceLimit returns the age of the open epoch at which replicas refuse the taps' appends.
 // Without it, an operator who could stall the sealing could serve without being audited.
 func ServiceLimit(p wire.Policy) time.Duration { return p.Epoch.Duration + p.Overdue.Duration }
 
@@ -175,7 +175,7 @@ func (s State) BeginReport(age, previousAge time.Duration) *wire.HeadReport {
 	epoch, previous := s.LastSealed()+1, s.Seal(s.LastSealed())
 	report := &wire.HeadReport{
 		Epoch: epoch, Previous: s.Accord.ID(), UnixMilli: uint64(s.Wall.UnixMilli()),
-		Length: min(age, s.ServiceLimitOf(epoch)), // nothing was served beyond the limit
+		Length: min(age, s.servedUntil(epoch)), // nothing was served beyond the limit
 	}
 	if previous != nil {
 		report.Previous = previous.Root()
@@ -266,7 +266,7 @@ func (s State) servedAfterCut(previous *wire.Seal, previousAge time.Duration) ti
 	if previousAge-previous.Length <= SealSlack {
 		return 0
 	}
-	return max(0, min(previousAge, s.ServiceLimitOf(previous.Epoch))-previous.Length)
+	return max(0, min(previousAge, s.servedUntil(previous.Epoch))-previous.Length)
 }
 
 // DueAfter returns the age at which the open epoch is to be sealed: its usual length, unless ended lanes crowd it.

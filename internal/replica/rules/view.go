@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/recovery"
 )
@@ -15,21 +16,15 @@ import (
 // It goes by the latest amendment, even one that is not yet in force. Retiring a node that is gone must end the wait
 // for it, and no epoch ends before that.
 func (s State) Recovery(said func(name string) recovery.Word, size func(wire.LaneID) uint64) *recovery.View {
-	v := &recovery.View{Notes: recovery.Notes{
-		Founding: s.isFounding(), Behind: behindKey.get(s) != "", ForgotChain: forgotKey.get(s) > 0,
-		Halted: s.AwaitsReminders(), InDoubt: s.DoubtsItsDisk(), DoubtedFor: s.Now() - s.timeOf(coldAt),
-		HasPast: s.LastSealed() > 0 || coldSizes.any(s), Sealed: s.LastSealed(), Pledged: s.Pledged(),
-	}}
+	v := &recovery.View{Notes: s.RecoveryNotes()}
 	for _, n := range s.Accord.Directory().StayingNodes() {
 		node := recovery.Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Known: s.HasReminded(n.Name), Word: said(n.Name)}
-		if n.Role == wire.Checker && s.KeyWithdrawn(n) { // It can send no reminder any more.
-			node.Known = false
-		}
+		node.Barred = n.Role == wire.Checker && s.KeyWithdrawn(n)
 		if n.Role == wire.Tap && v.Halted {
 			id := wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}
 			node.Serving, node.Resumed = s.IsOpen(id) && !s.HasGap(id), !s.UnheardSinceColdStart(n.Name, size)
 		}
-		node.Omitted = n.Role == wire.Replica && absent.named(n.Name).get(s) != ""
+		node.Omitted = n.Role == wire.Replica && s.isAbsent(n.Name)
 		v.Nodes = append(v.Nodes, node)
 	}
 	for _, tap := range s.tapsInService() {
@@ -41,7 +36,17 @@ func (s State) Recovery(said func(name string) recovery.Word, size func(wire.Lan
 	return v
 }
 
-// DoubtsItsDisk reports whether this replica has had a cold start, and may publish no seal until a rollback is ruled out.
+// RecoveryNotes returns the part of that which costs little.
+func (s State) RecoveryNotes() recovery.Notes {
+	return recovery.Notes{
+		Founding: s.isFounding(), Behind: behindKey.get(s) != "", ForgotChain: forgotKey.get(s) > 0,
+		Halted: s.AwaitsReminders(), InDoubt: s.DoubtsItsDisk(), DoubtedFor: s.Now() - s.timeOf(coldAt),
+		HasPast: s.LastSealed() > 0 || coldSizes.any(s), Sealed: s.LastSealed(),
+		Pledged: s.Pledged(), Pledging: cosigned.any(s),
+	}
+}
+
+// DoubtsItsDisk reports whether this replica has had a cold start, and may take no record and publish no seal until a rollback is ruled out.
 func (s State) DoubtsItsDisk() bool { return coldAt.exists(s) }
 
 // beginDoubt returns the note that begins that. Another cold start does not prolong a doubt.
@@ -53,6 +58,23 @@ func (s State) beginDoubt() []kv.Entry {
 }
 
 // EndDoubt returns the change that ends it.
-func (s State) EndDoubt() kv.Txn {
-	return kv.Txn{Put: s.NotePresent(s.AbsentReplicas()...).Put, DeletePrefix: []string{coldAt.name}}
+func (s State) EndDoubt(size func(wire.LaneID) uint64) kv.Txn {
+	return kv.Txn{Put: s.NoteCopied(size, s.AbsentReplicas()...).Put, DeletePrefix: []string{coldAt.name}}
+}
+
+// GivesUpAnAwaitedNode reports whether the value for a slot is a valid amendment that retires, moves or gives a new key to one
+// of the nodes that hold the slot up. Nothing else ends the wait for a node that is gone for good. Both parties have then
+// signed that what it remembers is given up. If replicas are awaited it must be one of those, since they may have a rival.
+func (s State) GivesUpAnAwaitedNode(slot evidence.Slot, value []byte, waits []recovery.Wait) bool {
+	m, before := new(wire.Amendment), s.certifiedAccord()
+	if slot != s.NextSlot(evidence.Chain, 0) || wire.Unmarshal(value, m) != nil || s.CheckAmendment(m) != nil {
+		return false
+	}
+	after, err := before.Amend(m)
+	isReplica := func(w recovery.Wait) bool { return w.Reason == recovery.MayRememberASlot }
+	return err == nil && slices.ContainsFunc(waits, func(w recovery.Wait) bool {
+		was, _ := before.Directory().Node(w.Node)
+		is, _ := after.Directory().StayingNode(w.Node)
+		return (is.Key != was.Key || is.Addr != was.Addr) && (isReplica(w) || !slices.ContainsFunc(waits, isReplica))
+	})
 }
