@@ -234,11 +234,11 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	}
 	for i, n := range nodes {
 		if lines[i].State == Down && slices.Contains(awaited, n.Name) && lines[i].Advice == advice[n.Role][Down] {
-			lines[i].Advice = "start it, with an empty data folder if its disk is lost; nothing is sealed meanwhile"
+			lines[i].Advice = "start it, with an empty data folder if its disk is lost; the replicas are waiting for it"
 		}
 	}
 
-	if len(awaited) == 0 { // Replicas that await one of their own list no epochs, though they may serve.
+	if len(awaited) == 0 { // Otherwise that explains why the replicas list no epochs.
 		err = cmp.Or(err, progress.unlisted)
 	}
 	s := progress.Status
@@ -250,7 +250,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	}
 	if len(awaited) > 0 {
 		first.State, first.Advice = Behind, awaitedAdvice
-		first.Detail += "; most replicas restarted together, so the next seal waits to hear from " + evidence.ListNames(awaited)
+		first.Detail += "; the next seal waits to hear from " + evidence.ListNames(awaited)
 	}
 	if len(awaited) > 0 && outside == nil {
 		first.Advice = "call " + partiesOf(self.Accord(), awaited) + ": " + first.Advice

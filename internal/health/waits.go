@@ -20,13 +20,14 @@ func explainWait(ctx context.Context, self *node.Self, replica wire.Node, line *
 		line.Detail, line.Advice = "it is sound, but takes no records while reveals are overdue", "see to the vaults and the taps"
 	}
 	if awaited := awaitedBy(ctx, self, replica); len(awaited) > 0 {
-		line.Detail, line.Advice = "most replicas restarted together, so it waits to hear from "+evidence.ListNames(awaited), awaitedAdvice
+		line.Detail, line.Advice = "it is sound, but waits to hear from "+evidence.ListNames(awaited), awaitedAdvice
 	}
 }
 
-const awaitedAdvice = "start each, on an empty folder if its disk is lost; an office must also reach its witnesses"
+const awaitedAdvice = "start each, on an empty folder if its disk is lost; if its key is gone too, replace that or retire the node " +
+	`with "tapseal accord enact"; an office must also reach its witnesses`
 
-// awaitedBy returns the nodes from which a replica must still hear, after a cold start.
+// awaitedBy returns the nodes from which a replica must hear before it seals.
 func awaitedBy(ctx context.Context, self *node.Self, replica wire.Node) (awaited []string) {
 	for _, n := range self.Accord().Directory().StayingNodes() {
 		if n.Role != wire.Gateway && ask(ctx, self, replica, wire.AwaitsQuestion+n.Name) == OK {
@@ -39,7 +40,7 @@ func awaitedBy(ctx context.Context, self *node.Self, replica wire.Node) (awaited
 // heardWithin is ample for the replicas to hear from a node that has just become ready.
 const heardWithin = 3 * time.Second
 
-// awaitedForSeals returns the nodes without which nothing is sealed. The replicas may be ready meanwhile, and the links serve.
+// awaitedForSeals returns the nodes without which nothing is sealed.
 func awaitedForSeals(ctx context.Context, self *node.Self) []string {
 	ctx, cancel := context.WithTimeout(ctx, heardWithin+2*rpc.AnswerTimeout)
 	defer cancel()

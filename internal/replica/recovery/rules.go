@@ -114,7 +114,7 @@ func (v *View) threeParties(done test) []string {
 // firstTap makes a replica wait briefly for the taps that were serving, and longer for one of them. Only they know what
 // was committed since the last seal.
 func (v *View) firstTap() []string {
-	isTap := func(n *Node) bool { return n.Role == wire.Tap && n.Known && !n.Retiring }
+	isTap := func(n *Node) bool { return n.Role == wire.Tap && n.Known && !n.Barred && !n.Retiring }
 	heard := func(n *Node) bool { return isTap(n) && (n.Heard || n.Resumed) }
 	if v.Waited >= TapWait || v.Waited >= ReminderWait && v.any(heard) {
 		return nil

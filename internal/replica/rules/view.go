@@ -19,7 +19,7 @@ func (s State) Recovery(said func(name string) recovery.Word, size func(wire.Lan
 	v := &recovery.View{Notes: s.RecoveryNotes()}
 	for _, n := range s.Accord.Directory().StayingNodes() {
 		node := recovery.Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Known: s.HasReminded(n.Name), Word: said(n.Name)}
-		node.Barred = n.Role == wire.Checker && s.KeyWithdrawn(n)
+		node.Barred = s.KeyWithdrawn(n)
 		if n.Role == wire.Tap && v.Halted {
 			id := wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}
 			node.Serving, node.Resumed = s.IsOpen(id) && !s.HasGap(id), !s.UnheardSinceColdStart(n.Name, size)
