@@ -127,10 +127,14 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 		displaced[0], strings.Join(unready, ", "))
 }
 
-// CheckSealsGoOn returns an error if the terms t stop a replica together with most of the office and the checkers. While
-// a replica is absent, a seal needs two of those.
+// CheckSealsGoOn returns an error if the terms t stop so many of the office and the checkers that nothing is sealed until
+// they are restarted. A seal needs one of those, and two while a replica is absent.
 func CheckSealsGoOn(a *wire.Accord, t wire.Terms) error {
 	left := func(role wire.Role) int { return len(a.Own().Names(role)) - len(a.Displaced(t, role)) }
+	if left(wire.Office)+left(wire.Checker) == 0 {
+		return errors.New("no epoch could be sealed until an office or a checker is restarted with its new key, and every link would soon stop: " +
+			"leave one of them to another amendment, or restart those first")
+	}
 	if len(a.Displaced(t, wire.Replica)) == 0 || min(left(wire.Office), 1)+left(wire.Checker) >= 2 {
 		return nil
 	}

@@ -251,6 +251,11 @@ func replaceEveryKindOfKey(t *testing.T, replicaFirst bool) {
 		copyFile(files["replica-0"], site.Dir(c.Dir).Key("replica-0"))
 		copyFile(c.desk.Accord(), site.Dir(c.Dir).Accord())
 		c.Restart("replica-0")
+		harness.Eventually(t, "the seal to wait", func() bool {
+			return strings.Contains(string(must(os.ReadFile(c.Node("replica-1").Log))), "until an office or a checker answers")
+		})
+		copyFile(files["checker-2"], site.Dir(c.Dir).Key("checker-2")) // as enact has said
+		c.Restart("checker-2")
 		harness.Eventually(t, "the new keys' epoch", func() bool { return len(c.Epochs("--as=replica-1")) > from })
 	} else { // With no office and no checker, three replicas may not seal.
 		harness.Eventually(t, "the seal to wait", func() bool {

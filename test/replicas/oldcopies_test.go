@@ -219,6 +219,7 @@ func TestAReplicaThatAwaitsRemindersVouchesForNoOther(t *testing.T) {
 				t.Errorf("%s is sure of its old copy: %v", name, err)
 			}
 		}
+		time.Sleep(time.Second) // They act on that word at their next tick, before the real tap can bring the records.
 		c.Restart("tap")
 		c.waitRecordsLost("tap-0")
 	})

@@ -52,12 +52,16 @@ func TestAnAbsentCheckerDoesNotExcuseWithheldOpenings(t *testing.T) {
 				}
 				c.Restart("office")
 				time.Sleep(6 * deadline)
+				if c.Post("tap-0", greeting).Whole() {
+					t.Error("the link serves during the wait")
+				}
+				c.Restart("checker-2")
+				time.Sleep(6 * deadline)
 				if c.Post("tap-0", greeting).Whole() == withheld {
 					t.Errorf("a replica says %v", c.Ready("replica-0"))
 				}
 				failReads(c, nil, "vault")
 				answers = append(answers, c.WaitAnswer("tap-0", greeting))
-				c.Restart("checker-2")
 				c.WantClean()
 				c.WantSealed(answers...)
 			})
