@@ -45,13 +45,13 @@ A number is safe if it is above that of every wait in the lost time. At first it
 
 At first a replica whose clock was behind the last seal was left out of that comparison, as one that had been reset. An independent test showed that it can be the one right clock, if the others dated the seal. It now holds the tap up like any other.
 
-A tap whose last lane is dated ahead waits too, since the next number above it may be a forgotten one. An independent test showed it giving a wrong reason, and leaving about eight empty lanes when the fourth returned. It now makes no claim meanwhile. `TestATapWhoseLastLaneIsDatedAheadSaysWhyItWaitsAndLeavesNoEmptyLane` failed without that.
+A tap whose last lane is dated ahead waits too, since the next number above it may be a forgotten one. An independent test showed it giving a wrong reason, and leaving about eight empty lanes when the fourth returned. It now makes no claim meanwhile. "A tap whose last lane is dated ahead says why it waits and leaves no empty lane" (a test that has since gone) failed without that.
 
 A replica also refuses a new number from before its own start. A tap that was cut off in the middle of a claim could otherwise repeat it after the restore.
 
 ## What is left
 
-If the tap's clock and all three replicas' are wrong alike, a number can still repeat. While lanes are ordered, nothing can prevent that but waiting for the fourth: the two restores then look the same to every running node, so neither can be sure to choose the higher number. That gives `records-lost`, and no accusation. `TestWrongClocksLoseNoAnswerThoughNoneIsRight` shows it, and is expected to fail.
+If the tap's clock and all three replicas' are wrong alike, a number can still repeat. While lanes are ordered, nothing can prevent that but waiting for the fourth: the two restores then look the same to every running node, so neither can be sure to choose the higher number. That gives `records-lost`, and no accusation. "Wrong clocks lose no answer though none is right" (a test that has since gone) shows it, and is expected to fail.
 
 The last release had no such loss, since it waited for the fourth. We did not go back to that, because the site must serve after a power cut that leaves one machine dead. The loss needs a restored majority and four wrong clocks, and it is reported.
 
@@ -73,11 +73,11 @@ We ended the old lane by telling its tap that it was fenced. The lane store pass
 ## The tap's own check
 
 A tap expects what it has released to be sealed within two epochs. An independent test showed it taking the fourth's forgotten seals for lies, and refusing requests until the next seal. A seal that is dated before a dated lane now only moves that expectation on.
-Replicas that date every seal back gain what they gain by hiding seals: the tap stops after its limit in time. `TestSealsThatAreOlderThanADatedLaneBreakNoPromise` has both sides, and failed without the change.
+Replicas that date every seal back gain what they gain by hiding seals: the tap stops after its limit in time. "Seals that are older than a dated lane break no promise" (a test that has since gone) has both sides, and failed without the change.
 
 ## Tests that changed
 
 | Test | Change |
 |---|---|
 | `TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth` | Five cases wanted `records-lost`, and now want every answer. It watches for a second root for 8 s, and not 6 |
-| `TestALaneThatARestoredTapOpensAgainIsNoFork`, `TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied` | A number is no longer used twice by itself, so they set the replicas' and the tap's clocks back. Their checks are the same |
+| "A lane that a restored tap opens again is no fork" (a test that has since gone), "A fork is not judged until the absent replicas claims are copied" (a test that has since gone) | A number is no longer used twice by itself, so they set the replicas' and the tap's clocks back. Their checks are the same |

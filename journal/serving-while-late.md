@@ -60,7 +60,7 @@ An independent test kept the office away for 21 epochs, and saw five small reque
 
 | Was | Is | Why |
 |---|---|---|
-| The known bug of one absent vault | `TestLinksServeWithoutOneNodeAfterEveryNodeHasRestarted` | It asked whether a replica was ready. It now sends requests, for four roles, and checks the audit afterwards |
+| The known bug of one absent vault | "Links serve without one node after every node has restarted" (a test that has since gone) | It asked whether a replica was ready. It now sends requests, for four roles, and checks the audit afterwards |
 | That of an audit with no office | `TestLinksServeWithoutAnyOfficeForThePolicysPatience` | It wanted a draw without the office, with which [two nodes could read a chosen user's text](office-stops-drawing.md) |
 | That of an audit that is too slow | `TestVaultsThatAreTooSlowLoseTheirServiceUntilTheyCatchUp` | Its vaults do just what a cheat does who drips openings, so no sound design serves on |
 | `TestStatusSaysWhoLacksAnEngine`, and two tests in `test/checkers/ghost_test.go` | The same, with a `patience` of 1 s | They wait for a model to be refused |

@@ -1,6 +1,6 @@
 # A restored tap was convicted of a fork, if the proof came before its explanation
 
-**Found by** `TestALaneThatARestoredTapOpensAgainIsNoFork`, which failed in 5 runs of 12.
+**Found by** "A lane that a restored tap opens again is no fork" (a test that has since gone), which failed in 5 runs of 12.
 
 **How it showed.** Three replicas and a tap were restored, and served while the fourth replica was away. The tap used a lane's number again. When the fourth returned with the first history, the honest tap got `lane-forked`.
 
@@ -8,4 +8,4 @@
 
 **Fix.** A replica measures no fork of a lane that was claimed during the wait, until the wait is over. It has copied the absent replica's facts by then. Nothing could be dated during the wait anyway, so a true fork is found no later.
 
-**Test.** That test now passed 20 runs of 20. `TestAForkIsNotJudgedUntilTheAbsentReplicasClaimsAreCopied` forces the order, and fails without the fix. `TestAForkWhileAReplicaIsAwaitedIsFoundOnceItReturns` guards the cheat's side.
+**Test.** That test now passed 20 runs of 20. "A fork is not judged until the absent replicas claims are copied" (a test that has since gone) forces the order, and fails without the fix. "A fork while a replica is awaited is found once it returns" (a test that has since gone) guards the cheat's side.

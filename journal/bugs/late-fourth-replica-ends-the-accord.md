@@ -26,4 +26,4 @@ The answers of the wait are lost, with the finding `records-lost` and no accusat
 
 **Test.** `TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth` failed in eight of its ten cases without it. It replaces a test that required the stop, and keeps that test's check that no epoch gets a second root.
 `TestThreeReplicasThatAVaultShowsToBeOldServeNothingUntilTheFourthReturns` failed without the later fix.
-Listing no epochs at first made `status` call the ledger down, which `TestStatusDoesNotCallTheLedgerDownWhileThreeReplicasServe` now guards.
+Listing no epochs at first made `status` call the ledger down, which `TestStatusDoesNotCallTheLedgerDownWhileThreeReplicasWait` now guards.

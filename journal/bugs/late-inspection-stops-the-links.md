@@ -10,4 +10,4 @@
 
 **Cost.** A cheat can be caught up to a day later, and the standing is unconfirmed meanwhile. The vaults must hold all that is served in that time. An absent office now stops the links after a day, even if they have room.
 
-**Test.** `TestLinksServeWithoutOneNodeAfterEveryNodeHasRestarted`, `TestLinksServeWhileRevealsWaitForTwoCheckers` and `TestLinksServeWhileTwoCheckersEnginesAreDown`. A cheat claims the excuse in `TestACheatIsCaughtOnceTheSealHasStoppedWaiting`, `TestServiceIsExtendedOnlySoFar`, `TestAWaitThatIsOverExcusesNoOtherDelayOfTheSeal` and `TestAnAbsentCheckerDoesNotExcuseWithheldOpenings`.
+**Test.** "Links serve without one node after every node has restarted" (a test that has since gone), "Links serve while reveals wait for two checkers" (a test that has since gone) and `TestLinksServeWhileTwoCheckersEnginesAreDown`. A cheat claims the excuse in "A cheat is caught once the seal has stopped waiting" (a test that has since gone), "Service is extended only so far" (a test that has since gone), "A wait that is over excuses no other delay of the seal" (a test that has since gone) and `TestAnAbsentCheckerDoesNotExcuseWithheldOpenings`.

@@ -10,4 +10,4 @@
 
 **Cost.** A small file in the office's folder during the first epoch, which earlier builds ignore.
 
-**Test.** `TestTheOfficeAndOneCheckerEndAColdStartInTheFirstEpoch`, in `test/replicas`.
+**Test.** `TestTheOfficeAndOneCheckerLetTheReplicasAnswerInTheFirstEpoch`, in `test/replicas`.

@@ -8,4 +8,4 @@
 
 **Fix.** They [serve, and decide no slot](../bookmarks.md#three-without-the-fourth) until a rollback is ruled out.
 
-**Test.** `TestThreeSoundReplicasServeAfterAPowerCutAndDecideNothingWithoutTheFourth` failed without it. `TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth` and `TestALaneThatARestoredTapOpensAgainIsNoFork` have the disks that only look sound.
+**Test.** `TestThreeSoundReplicasNeitherServeNorDecideAfterAPowerCutWithoutTheFourth` failed without it. `TestThreeRestoredReplicasTakeBackTheSealsOfALateFourth` and "A lane that a restored tap opens again is no fork" (a test that has since gone) have the disks that only look sound.

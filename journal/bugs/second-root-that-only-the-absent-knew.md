@@ -10,4 +10,4 @@
 
 **Cost.** [A little time for each seal, and two more cases in which the replicas wait](../pledges.md#cost).
 
-**Test.** `TestASealThatOnlyAnAbsentTapSawIsNotMadeAgain`, `TestASealThatOnlyAnAbsentVaultSawIsNotMadeAgain`, `TestASealThatOnlyAnAbsentReplicaSawIsNotMadeAgain` and `TestWithNoOfficeOrCheckerASealWaitsForEveryTap`.
+**Test.** "A seal that only an absent tap saw is not made again" (a test that has since gone), "A seal that only an absent vault saw is not made again" (a test that has since gone), `TestASealThatOnlyAnAbsentReplicaSawIsNotMadeAgain` and "With no office or checker a seal waits for every tap" (a test that has since gone).

@@ -8,4 +8,4 @@
 
 **Fix.** A seal that is [older than a dated lane](../dated-lanes.md#the-taps-own-check) does not count for it.
 
-**Test.** `TestSealsThatAreOlderThanADatedLaneBreakNoPromise` failed without it.
+**Test.** "Seals that are older than a dated lane break no promise" (a test that has since gone) failed without it.

@@ -17,4 +17,4 @@
 | Set aside a file of room for idle work | It would put the finding off by as long as the room lasts, and a full disk's first failed write would come before it is freed |
 | **Count it like a dead gateway** | Chosen. It is the operator's own outage, no client or inspector can cause it, and the finding says that a stalled node looks the same |
 
-**Test.** `TestFullVaultsAreExcusedWhileASealWaitsForTheInspection`.
+**Test.** "Full vaults are excused while a seal waits for the inspection" (a test that has since gone).

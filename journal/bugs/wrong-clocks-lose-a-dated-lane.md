@@ -8,4 +8,4 @@
 
 **Fix.** The tap [waits until the earliest clock has reached the latest](../dated-lanes.md#wrong-clocks), and counts its own. One right clock of the four is enough. The cost is that one wrong clock now keeps a link down during such a wait, for as long as it is wrong by.
 
-**Test.** The first four cases of `TestWrongClocksLoseNoAnswerWhileOneIsRight` failed without the fix, and so did `TestAClaimFromBeforeTheWaitIsRefused`. The fifth failed on the first version of the fix.
+**Test.** The first four cases of "Wrong clocks lose no answer while one is right" (a test that has since gone) failed without the fix, and so did "A claim from before the wait is refused" (a test that has since gone). The fifth failed on the first version of the fix.

@@ -282,7 +282,7 @@ func (c *testCluster) startThreeAfterAPowerCut() {
 	c.waitReason("replica-0", "waiting to hear from replica-3:")
 }
 
-func TestThreeSoundReplicasServeAndDecideNothingAfterAPowerCutWithoutTheFourth(t *testing.T) {
+func TestThreeSoundReplicasNeitherServeNorDecideAfterAPowerCutWithoutTheFourth(t *testing.T) {
 	longUnderRace(t)
 	for name, end := range map[string]func(*testCluster){
 		"it returns":                 func(*testCluster) {},
