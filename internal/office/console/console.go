@@ -100,6 +100,7 @@ type console struct {
 	bundles  bundleCache
 	public   *publicLimits
 	sessions sessions
+	refused  refusedForms
 
 	exporting atomic.Bool // a dossier is being made
 }
@@ -224,7 +225,7 @@ func (c *console) handler() http.Handler {
 		{"", "/epochs/{epoch}/bundle", "", (*query).bundle},
 		{"", "/evidence/{id...}", "", (*query).findingFile},
 		{"/report", "/report", "period-report", (*query).periodReport},
-		{"", "/report/file", "", (*query).periodReportFile},
+		{"/report/file", "/report/file", "", (*query).periodReportFile},
 		{"/downloads/epochs/{epoch}", "/downloads/epochs/{epoch}", "", (*query).epochDownload},
 		{"/downloads/findings/{id...}", "/downloads/findings/{id...}", "", (*query).findingDownload},
 		{"/accord", "", "accord", (*query).terms},
@@ -463,7 +464,7 @@ func (c *console) render(w http.ResponseWriter, q *query, status int, name strin
 	var page bytes.Buffer
 	f := pageData{name, q.accord, cmp.Or(q.snapshot.Complete, q.snapshot.Read), q.now, q.stale(), q.snapshot.Range.Skip,
 		c.inSession(q.Request), c.user(q.Request), value, &q.accord.InForce(q.snapshot.Last() + 1).Policy,
-		q.Method == http.MethodGet && name != "new-case" && !slices.Contains(lastingRefusals, status),
+		q.Method == http.MethodGet && name != "new-case" && name != "unsaved" && !slices.Contains(lastingRefusals, status),
 		len(q.snapshot.Holes())}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)

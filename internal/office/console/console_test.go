@@ -148,6 +148,9 @@ func (c *console) do(method, path, body string, edits ...func(*http.Request)) *h
 		edit(r)
 	}
 	c.handler().ServeHTTP(w, r)
+	if next := w.Header().Get("Location"); strings.HasPrefix(next, "/unsaved/") { // as a browser does
+		return c.do("GET", next, "", edits...)
+	}
 	return w
 }
 

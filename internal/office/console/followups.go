@@ -12,7 +12,7 @@ import (
 
 // This file lets inspectors see and open a link's reserves. Package followup does the work.
 
-// FollowUps is one link's reserves of the held epochs, newest first.
+// FollowUps is one link's reserves of the held epochs, newest first, and then any earlier ones that those epochs opened.
 type FollowUps struct {
 	Reserves []followup.Reserve `json:"reserves"`
 	Quota    int                `json:"quota"`   // how many reserves the next seal may open, over all links
@@ -43,7 +43,7 @@ func (q *query) followUps(link string) (FollowUps, error) {
 		return FollowUps{Unavailable: sentence(err.Error())}, notFound(sentence(err.Error()))
 	}
 	f := FollowUps{Reserves: []followup.Reserve{}, Quota: l.Quota, Waiting: l.Waiting}
-	for _, r := range slices.Backward(l.Reserves) {
+	for _, r := range slices.Backward(slices.Concat(l.Earlier, l.Reserves)) {
 		if link == "" || r.Link == link {
 			f.Reserves = append(f.Reserves, r)
 		}
@@ -82,15 +82,16 @@ func (q *query) postFollowUp() (any, error) {
 func (c *console) submitFollowUp(w http.ResponseWriter, r *http.Request) {
 	q, link := c.query(r), r.PostFormValue("link")
 	epoch := q.number("epoch", 0)
-	_, refused := q.answer(func(q *query) (any, error) {
-		if q.invalid != nil { // It must not be taken for every epoch.
-			return nil, q.invalid
-		}
-		return nil, q.order(link, epoch)
-	})
-	if refused != nil {
-		c.render(w, q, refused.Status, "error", refused)
+	if q.invalid != nil { // It must not be taken for every epoch.
+		c.render(w, q, http.StatusBadRequest, "error", q.invalid)
 		return
 	}
-	http.Redirect(w, r, "/links/"+link+"#follow-ups", http.StatusSeeOther)
+	_, refused := q.answer(func(q *query) (any, error) { return nil, q.order(link, epoch) })
+	if refused != nil {
+		c.refuseForm(w, r, "follow-up", draft{Link: link, Epoch: epoch}, refused)
+		return
+	}
+	http.Redirect(w, r, linkPage(link)+"#follow-ups", http.StatusSeeOther)
 }
+
+func linkPage(tap string) string { return "/links/" + tap }

@@ -41,6 +41,9 @@ type draft struct {
 
 	Offered []string `json:"-"` // the items that a question's form had a box for
 	Draft   string   `json:"-"` // the key under which the browser keeps the form: see static/drafts.js
+
+	Link  string `json:"-"` // of a follow-up
+	Epoch uint64 `json:"-"`
 }
 
 func draftIn(r *http.Request) draft {
@@ -63,6 +66,12 @@ func (d draft) Outcome() string {
 	return choose(*d.Explained, "explained", "unexplained")
 }
 
+// About says in a phrase what a question's boxes offer.
+func (d draft) About() string {
+	items, _ := cases.ParseItems(d.Offered) // If they are malformed, the form is refused.
+	return DescribeItems(items)
+}
+
 // Has reports whether an item's box is ticked.
 func (d draft) Has(item string) bool { return slices.Contains(d.Items, item) }
 
@@ -76,28 +85,11 @@ func (q *query) remark(d draft) evidence.Remark {
 // A form is what the template "form" is given. Problem says why the draft in it was not saved.
 type form struct {
 	draft
-	Kind, Action  string // Kind is "question", "closure", "note" or "deletion"
+	Kind, Action  string // Kind is "question", "closure", "note", "deletion" or "follow-up"
 	User, Problem string
 }
 
 func (form) MaxText() int { return evidence.MaxText }
-
-// An unsaved form is shown again. A closure's comes with its case, as that is now.
-type unsaved struct {
-	Form form
-	Case *Case
-}
-
-func (q *query) unsaved(f form) unsaved {
-	c := cases.Find(q.snapshot.Cases, q.PathValue("name"))
-	if c == nil {
-		return unsaved{Form: f}
-	}
-	if latest := cases.LatestReply(c); f.Reply != latest { // The inspector must read it, and decide afresh.
-		f.Reply, f.Explained = latest, nil
-	}
-	return unsaved{f, NewCase(c, q.now)}
-}
 
 // An action saves a draft. It returns the API's answer, and the page to which a browser goes next.
 type action func(*query, draft) (answer any, page string, _ error)
@@ -105,6 +97,7 @@ type action func(*query, draft) (answer any, page string, _ error)
 func (c *console) formRoutes(private *http.ServeMux) {
 	private.HandleFunc("POST /follow-ups", c.submitFollowUp)
 	private.Handle("POST "+apiPrefix+"/follow-ups", c.api((*query).postFollowUp))
+	private.HandleFunc("GET /unsaved/{id}", c.showUnsaved)
 	private.Handle("GET /notes/{ref}/deletion", c.page("deletion", (*query).deletionForm))
 	for _, route := range []struct {
 		path, kind string
@@ -132,11 +125,14 @@ func (c *console) submit(kind string, save action) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		q, d := c.query(r), draftIn(r)
 		page, refused := q.answer(func(q *query) (any, error) {
+			if kind == "closure" && d.Explained != nil && strings.TrimSpace(d.Text) == "" { // A closure is final.
+				return nil, badRequest("Write your reasons.")
+			}
 			_, page, err := save(q, d)
 			return page, err
 		})
 		if refused != nil {
-			c.render(w, q, refused.Status, "unsaved", q.unsaved(form{d, kind, r.URL.Path, c.user(r), refused.Message}))
+			c.refuseForm(w, r, kind, d, refused)
 			return
 		}
 		http.Redirect(w, r, afterSaving(page.(string), d), http.StatusSeeOther)

@@ -87,11 +87,17 @@ func (c *console) guard(private http.Handler) http.HandlerFunc {
 			c.askToSignIn(w, r, loginForm{Next: cmp.Or(page, "/cases"), Problem: problem, Unsaved: r.PostFormValue("text")})
 		case r.Method == http.MethodPost:
 			c.askToSignIn(w, r, loginForm{Next: "/", Problem: "Your session had ended, so nothing was done."})
+		case downloadPath.MatchString(r.URL.Path): // After a file, the browser would go on showing the form for signing in.
+			from, _ := url.Parse(r.Referer())
+			c.askToSignIn(w, r, loginForm{Next: cmp.Or(from, new(url.URL)).RequestURI()})
 		default:
 			c.askToSignIn(w, r, loginForm{Next: r.URL.RequestURI()})
 		}
 	}
 }
+
+// downloadPath matches the routes that give a browser a file.
+var downloadPath = regexp.MustCompile(`^/downloads/|^/report/file$|\.csv$`)
 
 // local reports whether r really comes from a user of this machine. It is false for a request that a
 // local proxy forwarded, and for one from a foreign site whose name resolves to loopback (DNS

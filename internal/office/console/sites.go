@@ -67,6 +67,7 @@ func (s RegisterServer) handler() http.Handler {
 	private := http.NewServeMux()
 	private.Handle("GET /{$}", c.page("sites", s.overview))
 	private.Handle("GET /report", c.page("period-report", s.reportPage))
+	private.Handle("GET /report/file", c.page("", s.reportFile))
 	private.Handle("GET "+apiPrefix+"/report/file", c.api(s.reportFile))
 	private.HandleFunc("GET "+apiPrefix+"/standing", func(w http.ResponseWriter, r *http.Request) {
 		c.api(func(q *query) (any, error) { return s.standing(q, w.Header()) })(w, r)

@@ -134,12 +134,12 @@ func plotTrend(p *standing.Place, among []*standing.Place) (bars []bar) {
 	}
 	width := 100 / float64(len(p.Trend))
 	for i, s := range p.Trend {
-		b := bar{X: float64(i) * width, Width: 0.85 * width, Height: 12, Class: "unreported"}
+		b := bar{X: float64(i) * width, Width: 0.85 * width, Height: 6, Class: "unreported"}
 		checked := s.Routine.Checked + s.FollowUp.Checked
 		if s.Failed() > 0 {
-			b.Class, b.Height = "failed", 30+70*share(s)/highest
+			b.Class, b.Height = "failed", 40+60*share(s)/highest
 		} else if checked > 0 {
-			b.Class = "watched"
+			b.Class, b.Height = "watched", 24
 		}
 		b.Y, b.Title = 100-b.Height, fmt.Sprintf("To %s: %d of %d failed", date(s.Ended), s.Failed(), checked)
 		bars = append(bars, b)
@@ -174,8 +174,9 @@ func (q *query) link() (any, error) {
 type placeTable struct {
 	By          standing.Dimension
 	Places      []*standing.Place
-	More        int  // how many are left out
-	Trend, Live bool // Live is false in a report, which cannot lead to other pages
+	More        int    // how many are left out
+	Trend, Live bool   // Live is false in a report, which cannot lead to other pages
+	Period      Period // for those pages
 }
 
 // mostFailing is how many places are listed where there are no trends: on the first page, and in the report.
@@ -183,6 +184,12 @@ const mostFailing = 5
 
 func newPlaceTable(by standing.Dimension, places []*standing.Place, live bool) placeTable {
 	return placeTable{By: by, Places: places, Live: live, Trend: true}
+}
+
+// In returns the table with the period that it is of.
+func (t placeTable) In(p Period) placeTable {
+	t.Period = p
+	return t
 }
 
 // Worst returns the table with only its first rows, and no trends.

@@ -6,6 +6,7 @@
 package followup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ type Listing struct {
 	Quota    int       // how many reserves the open epoch's seal may open
 	Waiting  int       // how many are ordered
 	Reserves []Reserve // for each held epoch, oldest first, and each link that it had
+	Earlier  []Reserve // of epochs that are no longer held, if a held epoch opened them
 }
 
 // ErrNoHold means that the accord does not provide for follow-ups.
@@ -95,9 +97,12 @@ func (d *Desk) List(ctx context.Context) (*Listing, error) {
 		for _, o := range seal.Orders {
 			if r := l.find(o.Draw.Epoch, o.Link); r != nil {
 				r.State, r.OpenedIn = Opened, epoch
+			} else {
+				l.Earlier = append(l.Earlier, Reserve{o.Draw.Epoch, o.Link, len(o.Bases()), Opened, epoch})
 			}
 		}
 	}
+	slices.SortStableFunc(l.Earlier, func(x, y Reserve) int { return cmp.Compare(x.Epoch, y.Epoch) })
 	for _, o := range waiting {
 		l.noteOrdered(l.find(o.Draw.Epoch, o.Link))
 	}

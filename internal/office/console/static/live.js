@@ -22,6 +22,7 @@ function patch(old, fresh) {
   }
   if (old.nodeName === "FORM") { // never field by field, which could give a ticked box another meaning
     if (!old.contains(document.activeElement) && !isChanged(old)) old.replaceWith(fresh);
+    else offerChoices(old, fresh);
     return;
   }
   if (old.nodeName === "DETAILS" && (old.open || old.dataset.state === fresh.dataset.state)) fresh.open = old.open;
@@ -86,5 +87,18 @@ async function follow() {
 
 if (page) setTimeout(follow, interval);
 document.addEventListener("click", (event) => {
-  if (event.target.id === "print") print();
+  if (event.detail > 1 && event.target.closest("a, button")) event.preventDefault(); // A double click acts once.
+  else if (event.target.id === "print") print();
+});
+
+// The report's form has the report's own dates, or else says that it does not.
+function markDates(form) {
+  form.querySelector("#unapplied").hidden = !isChanged(form) || !document.querySelector(".report");
+}
+document.addEventListener("input", ({ target: { form } }) => form?.matches(".chooser form") && markDates(form));
+addEventListener("pageshow", ({ persisted }) => {
+  const form = document.querySelector(".chooser form");
+  if (!persisted || !form) return;
+  form.reset();
+  markDates(form);
 });

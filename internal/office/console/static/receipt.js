@@ -111,6 +111,7 @@ async function checkAll(lines, otherwise) {
 
 function setEnabled(enabled) {
   for (const control of document.querySelectorAll("#file, #check button")) control.disabled = !enabled;
+  for (const box of document.querySelectorAll("#check textarea")) box.readOnly = !enabled;
 }
 
 /**
@@ -162,6 +163,7 @@ byID("check").addEventListener("submit", (event) => {
   event.preventDefault();
   run(() => [pasted("\n")], () => pasted("\r\n"));
 });
+byID("check").addEventListener("input", () => (byID("outcome").hidden = true)); // It was about another text.
 byID("file").addEventListener("change", async ({ target }) => {
   const [file] = target.files;
   if (file) await run(async () => linesOf(await file.text()));
