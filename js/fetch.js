@@ -91,8 +91,9 @@ function checkerFor({ findSite, mayBeStolen, recheck }, { request, path, sent, l
     });
     if (!equal(key, leased)) {
       const checkKey = () => checkLeases(verifier.accord, leases, release.signer, key, sent);
-      const age = await checkKey().catch(() => recheck(verifier, 1000).then(() => orInvalid(checkKey))); // Replicas may have new keys.
+      const { age, unknown } = await checkKey().catch(() => recheck(verifier, 1000).then(() => orInvalid(checkKey))); // Replicas may have new keys.
       if (age >= suspectAfter) known = await recheck(verifier, suspectAfter, 2000).then(() => verifier.accord);
+      if (unknown) recheck(verifier, 60_000); // Not awaited. The console may be down by the time that an answer depends on that key.
       leased = key;
     }
     if (await mayBeStolen(verifier, known ?? verifier.accord, release)) {

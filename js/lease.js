@@ -22,7 +22,7 @@ function parseLeases(header) {
 
 /**
  * Throws unless a response's header has two replicas' leases of a tap's key. If only their dates are at fault, it throws a ReceiptError.
- * It resolves to the age of the older of them when the request was sent, in milliseconds.
+ * It resolves to the age of the older of them when the request was sent, in milliseconds, and whether any other lease has an unknown key.
  * @param {import("./accord.js").Accord} accord
  * @param {string | null} header
  * @param {string} tap
@@ -33,15 +33,16 @@ export async function checkLeases(accord, header, tap, key, sent) {
   expect(header, "the answer has no header Tapseal-Lease: look for a proxy that drops it, or a tap of an earlier release");
   const others = [];
   const ages = [];
-  for (const lease of parseLeases(header)) {
+  const leases = parseLeases(header);
+  for (const lease of leases) {
     const statement = { ...lease, signed: join([[utf8(tap).length], tap, key, lease.signed]) };
     const isValid = await accord.verify("lease", statement, "replica", Infinity).then(() => true, () => false);
     if (!isValid) continue;
     const age = Date.parse(sent) - 1000 * lease.date;
     if (Math.abs(age) >= 1000 * leaseTerm) others.push(lease.date);
     else ages.push(age);
-    if (ages.length === 2) return Math.max(...ages);
   }
+  if (ages.length >= 2) return { age: Math.max(ages[0], ages[1]), unknown: ages.length + others.length < leases.length };
   expect(ages.length + others.length >= 2, "no two replicas confirm that its key is in force");
   const date = new Date(1000 * others.sort((a, b) => a - b)[others.length >> 1]).toISOString().replace(".000", "");
   throw new ReceiptError("out-of-date", `the receipt is invalid: its key was not confirmed within an hour of the request: a replica confirmed it at ${date}, ` +

@@ -38,21 +38,22 @@ func keyOf(a *wire.Accord, r *wire.Release) wire.Key {
 }
 
 // checkLeases checks that a response's header has two replicas' leases of a tap's key, for a request that was sent at the given time.
-// It returns how old the older of them was then.
-func checkLeases(a *wire.Accord, header, tap string, key wire.Key, sent time.Time) (age time.Duration, _ error) {
+// It returns how old the older of them was then, and whether any other lease has a key that the accord lacks.
+func checkLeases(a *wire.Accord, header, tap string, key wire.Key, sent time.Time) (age time.Duration, unknown bool, _ error) {
 	if header == "" {
-		return 0, errNoLeases
+		return 0, unknown, errNoLeases
 	}
 	var leases wire.Leases
 	data, err := wire.ReceiptEncoding.DecodeString(header)
 	if err != nil || canon.Decode(data, leases.Code) != nil {
-		return 0, errors.New("the header " + openai.LeaseHeader + " is malformed")
+		return 0, unknown, errors.New("the header " + openai.LeaseHeader + " is malformed")
 	}
 	var inDate int
 	var others []time.Time
 	for _, l := range leases {
 		l.Tap, l.TapKey = tap, key
 		if l.Verify(a) != nil {
+			unknown = true
 			continue
 		}
 		const lastDate = 1 << 37 // in the year 6325, so that a liar's date cannot overflow
@@ -61,15 +62,17 @@ func checkLeases(a *wire.Accord, header, tap string, key wire.Key, sent time.Tim
 			others = append(others, date)
 			continue
 		}
-		inDate, age = inDate+1, max(age, sent.Sub(date))
-		if inDate == wire.Vouchers {
-			return age, nil
+		if inDate < wire.Vouchers {
+			inDate, age = inDate+1, max(age, sent.Sub(date))
 		}
 	}
+	if inDate == wire.Vouchers {
+		return age, unknown, nil
+	}
 	if inDate+len(others) < wire.Vouchers {
-		return 0, errNotLeased
+		return 0, unknown, errNotLeased
 	}
 	slices.SortFunc(others, time.Time.Compare)
-	return 0, fmt.Errorf("%w: a replica confirmed it at %s, and this machine's clock said %s. If that clock is right, the key may be stolen, so tell the office",
+	return 0, unknown, fmt.Errorf("%w: a replica confirmed it at %s, and this machine's clock said %s. If that clock is right, the key may be stolen, so tell the office",
 		ErrOutOfDate, others[len(others)/2].UTC().Format(time.RFC3339), sent.UTC().Format(time.RFC3339))
 }

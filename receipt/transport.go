@@ -67,10 +67,10 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if response.StatusCode != http.StatusOK {
 		// The client would follow a redirect, perhaps to the one path whose body is not checked.
 		response.Body.Close()
-		response.Body = failedBody{fmt.Errorf("%w: no tap answers with the status %s", ErrMissing, response.Status)}
+		err := fmt.Errorf("%w: no tap answers with the status %s", ErrMissing, response.Status)
 		response.StatusCode, response.Status, response.ContentLength = http.StatusOK, "200 OK", -1
 		response.Header = http.Header{"Content-Type": {"application/json"}}
-		return response, nil
+		return withhold(response, err), nil
 	}
 	x.leases = response.Header.Get(openai.LeaseHeader)
 	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream") {
@@ -84,8 +84,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if err := x.checkWhole(body, response.Header.Get(openai.ReceiptHeader)); err != nil {
-		response.Body = failedBody{err}
-		return response, nil
+		return withhold(response, err), nil
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil
@@ -229,14 +228,17 @@ func (t *arrival) checkKey(r *wire.Release) error {
 }
 
 func (t *arrival) checkLeases(tap string, key wire.Key) error {
-	age, err := checkLeases(t.verifier.Accord(), t.leases, tap, key, t.exchange.Sent)
+	age, unknown, err := checkLeases(t.verifier.Accord(), t.leases, tap, key, t.exchange.Sent)
 	if errors.Is(err, errNotLeased) || errors.Is(err, ErrOutOfDate) { // Replicas may have new keys.
 		t.verifier.recheck(t.ctx, time.Second, recheckWithin)
-		age, err = checkLeases(t.verifier.Accord(), t.leases, tap, key, t.exchange.Sent)
+		age, unknown, err = checkLeases(t.verifier.Accord(), t.leases, tap, key, t.exchange.Sent)
 	}
 	if err == nil && age >= suspectAfter {
 		t.verifier.recheck(t.ctx, suspectAfter, 2*time.Second)
 		t.known = t.verifier.Accord()
+	}
+	if err == nil && unknown { // The console may be down by the time that an answer depends on that key.
+		go t.verifier.recheck(t.ctx, time.Minute, recheckWithin)
 	}
 	return err
 }
@@ -314,6 +316,13 @@ func (v *Verifier) isOnRecord(ctx context.Context, r *wire.Release) bool {
 	}
 	statuses, err := v.console.LookUp(ctx, []wire.Release{*r})
 	return err == nil && (statuses[0].State == Committed || statuses[0].State == Sealed)
+}
+
+// withhold gives a response a body that fails. Anthropic's library would take that for a lost connection, but for the header.
+func withhold(response *http.Response, err error) *http.Response {
+	response.Body = failedBody{err}
+	response.Header.Set("X-Should-Retry", "false")
+	return response
 }
 
 // A failedBody stands in for an answer that is withheld.

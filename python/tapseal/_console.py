@@ -93,6 +93,11 @@ class Console:
                     self._refresh(tries, timeout)
                 self._rechecked = time.time()
 
+    def recheck_aside(self, every: float) -> None:
+        """Is like recheck, but does not wait."""
+        if abs(time.time() - self._rechecked) >= every and not self._rechecking.locked():
+            threading.Thread(target=self.recheck, args=(every,), daemon=True).start()
+
     def _adopt(self, encoded: str) -> None:
         accord = Accord(base64.b64decode(encoded))
         expect(accord.id == self._id, f"expected the accord {self._id.hex()}, but got another one, {accord.id.hex()}")

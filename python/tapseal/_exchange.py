@@ -188,16 +188,19 @@ class Exchange:
 
     def _check_leases(self, accord: Accord, tap: str, key: bytes) -> None:
         leases = read_leases(self._leases, tap, key)
-        valid = valid_leases(accord, leases, self._sent)
+        valid = valid_leases(accord, leases)
         if len(valid) < 2 or why_out_of_date(valid, self._sent):
             self._console.recheck(every=1)  # Replicas may have new keys.
-            valid = valid_leases(self._console.accord or accord, leases, self._sent)
+            valid = valid_leases(self._console.accord or accord, leases)
         expect(len(valid) >= 2, "no two replicas confirm that its key is in force")
         if why := why_out_of_date(valid, self._sent):
             raise receipt_error("out-of-date", f"the receipt is invalid: {why}")
-        if any(is_in_date(lease, self._sent) and self._sent - lease.date >= SUSPECT_AFTER for lease in valid):
+        in_date = [lease for lease in valid if is_in_date(lease, self._sent)]
+        if any(self._sent - lease.date >= SUSPECT_AFTER for lease in in_date[:2]):
             self._console.recheck(every=SUSPECT_AFTER, tries=1, timeout=2)
             self._known = self._console.accord
+        if len(valid) < len(leases):  # The console may be down by the time that an answer depends on the unknown key.
+            self._console.recheck_aside(every=60)
         self._leased = key
 
     def _check_vouchers(self, receipt: Receipt) -> None:

@@ -39,13 +39,9 @@ def is_in_date(lease: Lease, sent: float) -> bool:
     return abs(lease.date - int(sent)) < LEASE_TERM
 
 
-def valid_leases(accord: Accord, leases: list[Lease], sent: float) -> list[Lease]:
-    """Returns those that replicas have signed. It stops once two of them are in date."""
-    valid: list[Lease] = []
-    for lease in leases:
-        if sum(is_in_date(earlier, sent) for earlier in valid) < 2 and accord.is_lease(lease.signature):
-            valid.append(lease)
-    return valid
+def valid_leases(accord: Accord, leases: list[Lease]) -> list[Lease]:
+    """Returns those that replicas have signed."""
+    return [lease for lease in leases if accord.is_lease(lease.signature)]
 
 
 def why_out_of_date(valid: list[Lease], sent: float) -> str | None:

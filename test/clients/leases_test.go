@@ -2,10 +2,13 @@ package clients
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
 	"math"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,4 +144,61 @@ func TestAnAwaitedReceiptHasAStatusOfItsOwn(t *testing.T) {
 			t.Errorf("got %+v", o)
 		}
 	})
+}
+
+// The office may be away by the time that the new key vouches for a lane.
+func TestAClientFetchesTheAccordAsSoonAsOneLeaseHasAnUnknownKey(t *testing.T) {
+	t.Parallel()
+	s, now := newScriptedTap(t), time.Now()
+	first, answer := s.Accord, record(ask(s.url, "chat", false, 0, ""))
+	s.replaceKey("replica-2") // The two leases before its own are enough for this answer.
+	answer.leases = openaitest.Leases(s.Cluster, "tap-0", now, now, now).Header()
+	withEachChecker(t, func(t *testing.T, run checker) {
+		var fetches, answers atomic.Int64
+		settings, fetched := s.config, make(chan struct{})
+		settings.Console = serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			known := first
+			if fetches.Add(1) == 2 {
+				known = s.Accord
+				close(fetched)
+			}
+			json.NewEncoder(w).Encode(map[string][]byte{"accord": evidence.MarshalAccord(known)})
+		})
+		j := ask(serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if answers.Add(1) == 3 { // This keeps the client running.
+				select {
+				case <-fetched:
+				case <-time.After(20 * time.Second):
+				}
+			}
+			answer.ServeHTTP(w, r)
+		}), "chat", false, 0, "")
+		for _, got := range run(t, settings, j, j, j, j) {
+			if got.Failure != "" {
+				t.Errorf("%+v", got)
+			}
+		}
+		if n := fetches.Load(); n != 2 {
+			t.Errorf("the accord was fetched %d times, want once at the start and once more", n)
+		}
+	})
+}
+
+// Anthropic's library for Go reads the body inside its loop of retries, and takes a failure there for a lost connection.
+func TestAWithheldAnswerTellsTheLibraryNotToRetry(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	client := http.Client{Transport: &receipt.Transport{Verifier: must(receipt.NewVerifier(t.Context(), s.config))}}
+	for _, status := range []int{http.StatusOK, http.StatusCreated} {
+		url := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("X-Should-Retry", "true")
+			w.WriteHeader(status)
+			w.Write([]byte("{}"))
+		})
+		response := must(client.Post(url+"/v1/messages", "application/json", strings.NewReader("{}")))
+		_, err := io.ReadAll(response.Body)
+		if retry := response.Header.Get("X-Should-Retry"); !errors.Is(err, receipt.ErrMissing) || retry != "false" {
+			t.Errorf("for the status %d: %v, and X-Should-Retry is %q", status, err, retry)
+		}
+	}
 }
