@@ -99,7 +99,7 @@ func (f Flags) Open(identify func(config.Secrets, *wire.Accord) (wire.Node, erro
 			return nil, err
 		}
 	}
-	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
+	log := slog.New(slog.NewJSONHandler(&logWriter{out: os.Stderr}, &slog.HandlerOptions{Level: f.LogLevel}))
 	return node.New(a, n.Name, secrets, f.Data, log.With("node", n.Name))
 }
 
