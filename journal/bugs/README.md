@@ -787,6 +787,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Verifiers of receipts
 
+- [Anthropic's library for Go hid a missing receipt, and sent the prompt again](go-library-retries-a-missing-receipt.md)
+- [The packages refused true answers while the office was down, after a key was replaced](packages-learn-of-keys-too-late.md)
 - [Clients accepted a receipt for lane 0](clients-accept-lane-zero.md)
 - [Running clients and checkers never learnt that a console had moved](clients-never-learnt-of-a-moved-console.md)
 - [By default, clients could pass a false receipt or check none](clients-unsafe-defaults.md)
@@ -842,6 +844,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The console, reports and the webhook
 
+- [Ten smaller faults made a screen say something other than what would be done](screens-disagree-with-their-forms.md)
+- [Reload signed a decision that the inspector had since changed](reload-signs-a-withdrawn-decision.md)
 - [Reading a short period verified every finding](short-period-reads-every-finding.md)
 - [Small faults of the console in a browser](small-faults-in-a-browser.md)
 - [A dossier gave a wrong count of the violations outside its period](dossier-undercounts-violations-outside.md)
@@ -967,6 +971,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Others
 
+- [A log that blocked hung a lost gateway's answers for ever](blocked-log-hangs-answers.md)
 - [A compliant standing advised "Ask the operator why", and did not say about what](advice-without-its-warning.md)
 - [A burst's finished answers waited for the whole queue](burst-waits-behind-a-check.md)
 - [The chart's pods had no headless Service, requested nothing, and had a fixed time to drain](chart-broke-kubernetes-conventions.md)

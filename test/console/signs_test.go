@@ -77,7 +77,8 @@ func TestTheConsoleSignsOnlyWhatTheInspectorSees(t *testing.T) {
 		b.doubleClick("#question button")
 		b.sees("The office asked")
 		list := fetch[console.CaseList](t, c, "/cases")
-		if name = list.Cases[0].Name; list.Total != 1 || b.count("/cases") != 1 {
+		name = list.Cases[0].Name
+		if list.Total != 1 || b.count("/cases") != 1 {
 			t.Errorf("%d requests opened %d cases", b.count("/cases"), list.Total)
 		}
 	})
