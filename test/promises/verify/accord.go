@@ -35,6 +35,7 @@ type Accord struct {
 func ParseAccord(text []byte) (*Accord, error) {
 	var file struct {
 		Version               *int
+		Level                 uint64
 		Name, Nonce, Operator string
 		OpeningKey            string `toml:"opening_key"`
 		DrawKey               string `toml:"draw_key"`
@@ -106,7 +107,7 @@ func ParseAccord(text []byte) (*Accord, error) {
 		}
 		terms = append(append(terms, share("compute.served_cap")...), imitated)
 	}
-	terms = append(terms, encodeSchedule(number)...)
+	terms = append(terms, encodeSchedule(number, file.Level)...)
 	terms = append(terms, u32(uint32(len(file.Model)))...)
 	dimensions := map[string]int64{}
 	for _, m := range file.Model {

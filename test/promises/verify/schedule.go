@@ -17,8 +17,8 @@ type schedule struct {
 	budget             uint64
 }
 
-// encodeSchedule returns the encoding of the policy's optional schedule and keys, given the reader of its numbers.
-func encodeSchedule(number func(field string) uint64) []byte {
+// encodeSchedule returns the encoding of the policy's optional schedule and keys, given the reader of its numbers, and the accord's level.
+func encodeSchedule(number func(field string) uint64, level uint64) []byte {
 	n := func(field string) uint64 { return number("schedule." + field) }
 	b := slices.Concat(u64(n("tick")), u32(uint32(n("bytes"))), u64(n("lead")), []byte{byte(n("wait_bits")), byte(n("stall_bits")), byte(n("error_bits"))},
 		u32(uint32(n("pace"))), u32(uint32(n("streams"))), u64(n("budget")), u64(n("limit")))
@@ -28,13 +28,17 @@ func encodeSchedule(number func(field string) uint64) []byte {
 	}
 	var keys [][]byte
 	inFile := strings.NewReplacer("idle_", "compute.idle.", "rate_", "compute.rates.",
-		"request_", "compute.request_", "serving_", "compute.serving_", "engine_", "compute.engine_")
+		"request_", "compute.request_", "serving_", "compute.serving_", "engine_", "compute.engine_", "quiet_", "compute.quiet_")
 	for _, key := range []string{
 		"budget_window", "crash_budget", "engine_percent", "follow_ups", "give_up", "headroom", "hold", "idle_bands",
-		"keep_failed", "patience", "quiet_percent", "rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8",
+		"keep_failed", "level_raised", "patience", "quiet_percent", "rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8",
 		"request_width", "serving_percent", "volume_samples",
 	} {
-		if value := number(inFile.Replace(key)); value != 0 {
+		value := number(inFile.Replace(key))
+		if key == "level_raised" {
+			value = max(level, 1) - 1
+		}
+		if value != 0 {
 			keys = append(keys, slices.Concat(name(key), u64(value)))
 		}
 	}
