@@ -132,9 +132,9 @@ class Terms(unittest.TestCase):
 class Serving(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self) -> None:
         asyncio.get_running_loop().set_debug(False)  # it would report every slice as slow
-        self.worker = server.Worker(unit.Runner(STEP))
+        self.worker = server.Worker(unit.Runner(STEP), "key")
         url = await self.enterAsyncContext(self.worker.listening("127.0.0.1", 0))
-        self.session = await self.enterAsyncContext(aiohttp.ClientSession(url))
+        self.session = await self.enterAsyncContext(aiohttp.ClientSession(url, headers={"Authorization": "Bearer key"}))
 
     async def post(self, **changes: Any) -> int:
         async with self.session.post("/idle", json=dataclasses.asdict(BANDED) | changes) as response:
@@ -144,6 +144,12 @@ class Serving(unittest.IsolatedAsyncioTestCase):
 
     async def test_units_that_come_together_are_all_right(self) -> None:
         self.assertEqual(await asyncio.gather(self.post(), self.post(), self.post()), [200] * 3)
+
+    async def test_a_stranger_gets_no_work_done(self) -> None:
+        task = dataclasses.asdict(BANDED)
+        for given in "", "Bearer ", "Bearer other", "Bearer k\xe9y":
+            async with self.session.post("/idle", json=task, headers={"Authorization": given}) as response:
+                self.assertEqual(response.status, 401, given)
 
     async def test_a_bad_task_is_refused(self) -> None:
         bad: dict[str, list[object]]

@@ -52,7 +52,7 @@ func profile(t *testing.T, server *enginetest.Server) wire.Profile {
 // wantIdleWork checks a plugin that has the worker for GPUs.
 func wantIdleWork(t *testing.T, server *enginetest.Server) {
 	t.Helper()
-	wantRight(t, server.URL)
+	wantRight(t, server.URL, http.DefaultTransport)
 	ended := make(chan string, 1)
 	go func() { // This would take many minutes, and may not hold up a chat.
 		_, text := post(t, server.URL+"/idle", `{"rows":1,"width":64,"steps":32768,"seed":"`+strings.Repeat("0", 64)+`"}`)

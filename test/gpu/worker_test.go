@@ -13,6 +13,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -65,9 +66,9 @@ func TestWithNoCardMeasuringEndsWellAndSaysThatItsFiguresMeanNothing(t *testing.
 }
 
 // wantRight asks a worker for what a gateway does first, and then for a unit that is in no list.
-func wantRight(t *testing.T, url string) {
+func wantRight(t *testing.T, url string, transport http.RoundTripper) {
 	t.Helper()
-	worker := idle.Remote{URL: url, Client: &http.Client{Timeout: 5 * time.Minute}}
+	worker := idle.Remote{URL: url, Client: &http.Client{Transport: transport, Timeout: 5 * time.Minute}}
 	if err := idle.CheckWithBands(t.Context(), worker); err != nil {
 		t.Fatal(err)
 	}
@@ -78,6 +79,14 @@ func wantRight(t *testing.T, url string) {
 	}
 }
 
+type withKey string
+
+func (key withKey) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", "Bearer "+string(key))
+	return http.DefaultTransport.RoundTrip(r)
+}
+
 func TestTheWorkerServesAGatewayButUsesTheInterpreterOnlyIfTold(t *testing.T) {
 	command := install(t, newestTriton) + "/bin/tapseal-gpu"
 	serve := func() *exec.Cmd { return exec.CommandContext(t.Context(), command, "serve", "--listen", "127.0.0.1:0") }
@@ -85,6 +94,8 @@ func TestTheWorkerServesAGatewayButUsesTheInterpreterOnlyIfTold(t *testing.T) {
 		t.Errorf("with no card: %v\n%s", err, out)
 	}
 
+	home := t.TempDir()
+	t.Setenv("HOME", home)
 	t.Setenv("TRITON_INTERPRET", "1")
 	cmd := serve()
 	cmd.Stderr = os.Stderr
@@ -95,7 +106,11 @@ func TestTheWorkerServesAGatewayButUsesTheInterpreterOnlyIfTold(t *testing.T) {
 	t.Cleanup(func() { cmd.Wait() })
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		if url := regexp.MustCompile(`http://[\d.]+:\d+`).FindString(lines.Text()); url != "" {
-			wantRight(t, url)
+			if status, _ := post(t, url+"/idle", `{}`); status != http.StatusUnauthorized {
+				t.Errorf("a stranger got %d", status)
+			}
+			key, _ := engine.ReadKey(home + "/.config/tapseal-gpu/key")
+			wantRight(t, url, withKey(key))
 			return
 		}
 	}

@@ -93,7 +93,11 @@ async def worker_rates(runner: unit.Runner, seconds: float) -> list[float]:
             raise end
         return end
 
-    async with server.Worker(runner).listening("127.0.0.1", 0) as url, aiohttp.ClientSession(url) as session:
+    key = secrets.token_urlsafe()
+    async with (
+        server.Worker(runner, key).listening("127.0.0.1", 0) as url,
+        aiohttp.ClientSession(url, headers={"Authorization": f"Bearer {key}"}) as session,
+    ):
         askers = [asyncio.create_task(ask(session)) for _ in range(PARALLEL)]
         try:
             rates, end = [], await next_end()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import secrets
 import traceback
 from collections.abc import AsyncIterator
 
@@ -17,8 +18,9 @@ LONGEST_TASK = 1024  # in bytes
 class Worker:
     """The slices run on the event loop, which answers a gateway's GET between two of them."""
 
-    def __init__(self, runner: unit.Runner) -> None:
+    def __init__(self, runner: unit.Runner, key: str) -> None:
         self.runner = runner
+        self.authorization = f"Bearer {key}".encode()
         self.turn = asyncio.Lock()
         self.broken = asyncio.Event()  # most of CUDA's errors last until the process ends
 
@@ -33,6 +35,9 @@ class Worker:
                     await asyncio.sleep(0)
 
     async def answer(self, request: web.Request) -> web.Response:
+        given = request.headers.get("Authorization", "").encode(errors="replace")
+        if not secrets.compare_digest(given, self.authorization):
+            return web.Response(status=401, text="this needs the worker's key, from the gateway's --engine-key-file")
         try:
             task = unit.Task(**json.loads(await request.read()))
         except (TypeError, ValueError, RecursionError) as error:
@@ -59,9 +64,9 @@ class Worker:
             await http.cleanup()
 
 
-async def serve(runner: unit.Runner, host: str, port: int) -> None:
+async def serve(runner: unit.Runner, key: str, host: str, port: int) -> None:
     """Returns only once the card has failed."""
-    worker = Worker(runner)
+    worker = Worker(runner, key)
     async with worker.listening(host, port) as url:
         print(f"Serving idle work at {url}. Give that to a gateway's --idle-worker.")
         await worker.broken.wait()
