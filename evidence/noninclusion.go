@@ -67,7 +67,7 @@ func (l *NonInclusionProof) Verify(a *wire.Accord) error {
 		index = 0
 	}
 	if l.Claim != nil {
-		if !r.Masked() || l.Claim.Lane != r.Lane || !a.SignedWithOneKey(l.Claim, r, wire.Tap) {
+		if !r.Masked() || l.Claim.Lane != r.Lane || !SignedWithOneKey(a, l.Claim, r, wire.Tap) {
 			return errors.New("the claim does not unmask the release")
 		}
 		index = r.IndexWith(l.Claim)

@@ -13,6 +13,7 @@ import (
 // party. Whoever could install a key alone could install its own.
 //
 //   - The operator withdraws a tap's key, since it can stop any link anyway. Replicas end that key's lanes, and let it prove nothing new.
+//     Gateways and vaults refuse it too.
 //   - A replica's or a checker's key withdraws itself, and replicas then refuse its calls. A thief can sign that too, but only turns
 //     itself from a liar into a node that is down.
 type Withdrawal struct {
@@ -53,6 +54,32 @@ func (w *Withdrawal) signedSince(a *wire.Accord, epoch uint64) bool {
 		return w.Signer == w.Node && a.SignedWith(w, w.NodeKey)
 	}
 	return w.Signer == Operator && a.CheckSignedSince(w, epoch) == nil
+}
+
+// Withdrawals is a list as it travels to the operator's nodes, and as they save it.
+type Withdrawals []Withdrawal
+
+// Marshal returns the list's encoding, which is empty for an empty list.
+func (all Withdrawals) Marshal() []byte {
+	if len(all) == 0 {
+		return nil
+	}
+	return canon.Encode(all.code)
+}
+
+// ParseWithdrawals reverses [Withdrawals.Marshal], and verifies nothing.
+func ParseWithdrawals(data []byte) (all Withdrawals, err error) {
+	if len(data) > 0 {
+		err = canon.Decode(data, all.code)
+	}
+	return all, err
+}
+
+// mostWithdrawals is more than an accord can have taps. It bounds the signatures that one message can have checked.
+const mostWithdrawals = 4096
+
+func (all *Withdrawals) code(c *canon.Coder) {
+	canon.ListUpTo(c, mostWithdrawals, (*[]Withdrawal)(all), wire.CodeSigned)
 }
 
 // Covers reports whether a statement is signed with the withdrawn key.

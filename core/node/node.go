@@ -48,10 +48,11 @@ type Self struct {
 	accord   atomic.Pointer[wire.Accord]
 	sealed   atomic.Uint64                 // the last sealed epoch that the node has heard of
 	progress atomic.Pointer[wire.Progress] // nil until it is known; see Advance
-	cutOff   atomic.Pointer[[]wire.Key]    // see CutOff
 	ready    atomic.Pointer[func() error]
 	details  atomic.Pointer[Details]
 	damaged  sync.Map // has the names of state files; see ReportDamage
+
+	withdrawn atomic.Pointer[func(wire.Node) bool] // see SetWithdrawn
 
 	adopting sync.Mutex // serialises Adopt and Advance, so that a slow caller cannot put back an older value
 
@@ -81,10 +82,11 @@ func NewOn(m Machine, a *wire.Accord, name string, secrets config.Secrets, dir s
 		Run: rand.Text(), Metrics: new(monitor.Metrics),
 	}
 	s.accord.Store(a)
+	s.SetWithdrawn(nil)
 	s.current, s.supersede = context.WithCancelCause(context.Background())
 	config := rpc.Config{
 		Name: name, Key: s.Key, Log: log, Network: m, IsReplayer: secrets.IsReplayer(),
-		Accord: s.Accord, Adopt: s.Adopt, Admits: s.Admits, Ready: s.Ready, Answer: s.answer,
+		Accord: s.Accord, Adopt: s.Adopt, CheckKey: s.CheckKey, Ready: s.Ready, Answer: s.answer,
 	}
 	if s.Node().Role == wire.Checker {
 		config.ReplayerKey = secrets.Replayer().Public()

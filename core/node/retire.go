@@ -13,34 +13,29 @@ import (
 // ErrRetired is the cause with which [Self.Current] ends once this node's retirement is done.
 var ErrRetired = errors.New("an amendment has retired this node, and its work is done: do not start it again")
 
-// Admits reports whether this node works with the named one. Until it has heard how far the audit has got, it admits no
-// retired node. Otherwise every restart would let in keys that were retired long ago.
+// CheckKey returns an error unless this node works with the holder of a key. Until it has heard how far the audit has got, it
+// admits no retired node. Otherwise every restart would let in keys that were retired long ago.
+func (s *Self) CheckKey(n wire.Node) error {
+	return wire.LiveKeys{Accord: s.Accord(), Progress: s.progress.Load(), Withdrawn: *s.withdrawn.Load()}.Check(n)
+}
+
+// SetWithdrawn installs the role's test of whether a key is withdrawn. Every call asks it, so it must be quick.
+func (s *Self) SetWithdrawn(test func(wire.Node) bool) { s.withdrawn.Store(&test) }
+
+// Admits reports whether this node works with the named one, under its newest key.
 func (s *Self) Admits(name string) bool {
-	r, retired := s.Accord().Retirement(name)
-	known := s.progress.Load()
-	return (!retired || known != nil && r.Admitted(*known)) && !s.isCutOff(name)
-}
-
-// CutOff has this node treat whoever has one of some keys like a node whose retirement is complete. It replaces the last call's keys.
-func (s *Self) CutOff(keys []wire.Key) {
-	before := s.cutOff.Swap(&keys)
-	if len(keys) > 0 && (before == nil || !slices.Equal(*before, keys)) {
-		go s.RPC.CloseRetired()
-	}
-}
-
-func (s *Self) isCutOff(name string) bool {
-	keys := s.cutOff.Load()
-	if keys == nil || len(*keys) == 0 || name == s.Name {
-		return false
-	}
 	n, _ := s.Accord().Directory().Node(name)
-	return slices.Contains(*keys, n.Key)
+	return s.CheckKey(n) == nil
 }
 
-// Admitted returns the accord's nodes with the given role, followed by the retired ones that this node still admits.
+// Admitted returns the accord's nodes with the given role, followed by the retired ones that this node still admits. One whose key
+// is withdrawn keeps its place, like a node that is down.
 func (s *Self) Admitted(role wire.Role) []string {
-	return slices.DeleteFunc(s.Accord().Directory().NamesSince(role, 0), func(name string) bool { return !s.Admits(name) })
+	keys := wire.LiveKeys{Accord: s.Accord(), Progress: s.progress.Load()}
+	return slices.DeleteFunc(keys.Accord.Directory().NamesSince(role, 0), func(name string) bool {
+		n, _ := keys.Accord.Directory().Node(name)
+		return keys.Check(n) != nil
+	})
 }
 
 // Progress returns what [Self.Advance] has recorded, or nil if it has not been called.

@@ -32,7 +32,7 @@ func learnsFrom(own, peer wire.Role) bool {
 
 // takesWordOf reports whether this node adopts the amendments that a peer sends.
 func (e *Endpoint) takesWordOf(peer wire.Node) bool {
-	return learnsFrom(e.node().Role, peer.Role) && e.config.Admits(peer.Name)
+	return learnsFrom(e.node().Role, peer.Role) && e.config.CheckKey(peer) == nil
 }
 
 // An accordVersion is the body of a versionPacket.

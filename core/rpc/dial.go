@@ -94,8 +94,10 @@ func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 // dialTCP looks the address up at each attempt, since an amendment may move a node.
 func (e *Endpoint) dialTCP(ctx context.Context, name string) (net.Conn, error) {
 	n, ok := e.config.Accord().Directory().Node(name)
-	if !ok || !e.config.Admits(name) {
+	if !ok {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
+	} else if err := e.config.CheckKey(n); err != nil {
+		return nil, err
 	}
 	if !MayTalk(e.node().Role, n.Role) {
 		return nil, ErrOtherSide

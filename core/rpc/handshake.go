@@ -27,7 +27,7 @@ func (h handshake) ClientHandshake(ctx context.Context, authority string, raw ne
 	if err != nil {
 		return nil, nil, err
 	}
-	conn, _, err := h.endpoint.track(secure, auth.(credentials.TLSInfo).State)
+	conn, _, err := h.endpoint.track(secure, auth.(credentials.TLSInfo).State, true)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -52,7 +52,7 @@ func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		h.server.serveGossip(secure, info.State)
 		return nil, nil, credentials.ErrConnDispatched
 	}
-	conn, caller, err := h.endpoint.track(secure, info.State)
+	conn, caller, err := h.endpoint.track(secure, info.State, false)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,12 +80,15 @@ func callerOf(ctx context.Context) callerInfo {
 
 // track adds a connection to e.peers until it is closed, so that CloseRetired can find it. It returns the
 // wrapped connection and its peer.
-func (e *Endpoint) track(secure net.Conn, state tls.ConnectionState) (net.Conn, wire.Node, error) {
+func (e *Endpoint) track(secure net.Conn, state tls.ConnectionState, dialled bool) (net.Conn, wire.Node, error) {
 	conn := &peerConn{secure, e, state}
 	e.peers.Store(conn, nil)
 	n, err := e.Peer(state) // an amendment may have retired the peer's key during the handshake
 	if err == nil {
 		err = e.checkVersion(n, state)
+	}
+	if err == nil && dialled { // A caller may still ask whether it should exit.
+		err = e.config.CheckKey(n)
 	}
 	if err != nil {
 		conn.Close()

@@ -47,9 +47,8 @@ type Config struct {
 	Accord func() *wire.Accord
 	// Adopt verifies and applies amendments that were learned from a peer (gossip.go, current.go).
 	Adopt func([]wire.Amendment) (*wire.Accord, error)
-	// Admits returns false for a node whose retirement is complete. Such a node is not dialled, and calls with the role
-	// wire.Retired.
-	Admits func(name string) bool
+	// CheckKey returns an error for a dead key. Its holder is not dialled, and calls with the role wire.Retired.
+	CheckKey func(wire.Node) error
 
 	// Ready returns nil if the node can do its work, and Answer answers a yes-or-no question about its
 	// health. Other nodes reach both through gRPC health checks (health.go).
@@ -117,7 +116,7 @@ func (e *Endpoint) VaultThrottled() bool { return e.vaultThrottled.Swap(false) }
 func (e *Endpoint) CloseRetired() {
 	for key := range e.peers.Range {
 		conn := key.(*peerConn)
-		if n, err := e.Peer(conn.state); err != nil || !e.config.Admits(n.Name) {
+		if n, err := e.Peer(conn.state); err != nil || e.config.CheckKey(n) != nil {
 			conn.Close()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -100,11 +101,12 @@ func (srv *Server) admit(ctx context.Context, state tls.ConnectionState, method 
 	if err != nil {
 		return ctx, status.Error(codes.Unauthenticated, err.Error())
 	}
-	if !srv.endpoint.config.Admits(n.Name) {
+	dead := srv.endpoint.config.CheckKey(n)
+	if dead != nil {
 		n.Role = wire.Retired
 	}
 	if !slices.ContainsFunc(srv.tables, func(t Access) bool { return slices.Contains(t[method], n.Role) }) {
-		return ctx, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", n.Role, method)
+		return ctx, status.Error(codes.PermissionDenied, cmp.Or(dead, fmt.Errorf("the role %s may not call %s", n.Role, method)).Error())
 	}
 	return context.WithValue(ctx, callerKey{}, n), nil
 }

@@ -110,7 +110,7 @@ func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream
 		e.introduce(attempt, name)
 		return nil, err
 	}
-	conn, peer, err := e.track(secure, secure.ConnectionState())
+	conn, peer, err := e.track(secure, secure.ConnectionState(), true)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import "slices"
 // replaced key is, because it still has work to do: a tap's link must be recorded until the stated epoch, a gateway may be
 // that link's only one, and a vault holds shards that a draw may need. This file says how long that lasts.
 
-// Retired is the role of a caller whose retirement is complete. It may learn just enough to know that it should exit.
+// Retired is the role of a caller whose key is dead: see [LiveKeys]. It may learn just enough to know that it should exit.
 const Retired Role = "retired"
 
 // A Retirement is a node's removal from the accord.

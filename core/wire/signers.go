@@ -151,24 +151,6 @@ func (a *Accord) SignedWithReplacedKey(s Statement, epoch uint64) bool {
 	})
 }
 
-// SignedWithEndedKey is like [Accord.SignedWithReplacedKey], but counts a key as replaced as soon as any amendment gives its node
-// another, as connections do. The epoch then matters only for a node that retires.
-func (a *Accord) SignedWithEndedKey(s Statement, epoch uint64) bool {
-	name := s.signed().Signer
-	last, _ := a.Directory().Node(name)
-	retirement, retires := a.Retirement(name)
-	return slices.ContainsFunc(a.keysSince(name, AnyEpoch, signings[s.Kind()].By), func(key Key) bool {
-		return (key != last.Key || retires && retirement.From <= epoch) && a.SignedWith(s, key)
-	})
-}
-
-// SignedWithOneKey reports whether one node, in the given role, signed both statements with the same key.
-func (a *Accord) SignedWithOneKey(s, t Statement, role Role) bool {
-	return s.signed().Signer == t.signed().Signer && slices.ContainsFunc(a.keysSince(s.signed().Signer, AnyEpoch, []Role{role}), func(key Key) bool {
-		return key.signs(a.message(s), s.signed().Signature) && key.signs(a.message(t), t.signed().Signature)
-	})
-}
-
 // SignedWith reports whether s is signed with the given key.
 func (a *Accord) SignedWith(s Statement, key Key) bool {
 	return key.signs(a.message(s), s.signed().Signature)

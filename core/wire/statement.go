@@ -48,6 +48,9 @@ type Signed struct {
 
 func (s *Signed) signed() *Signed { return s }
 
+// SignerOf returns the name under which s is signed.
+func SignerOf(s Statement) string { return s.signed().Signer }
+
 // Sign signs s in place, as the named node.
 func Sign(a *Accord, s Statement, signer string, key ed25519.PrivateKey) {
 	s.signed().Signer = signer

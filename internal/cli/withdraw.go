@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -16,7 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// keysWithdrawCmd signs an [evidence.Withdrawal], or passes one on. Only offices and checkers can give one to the replicas.
+// keysWithdrawCmd signs an [evidence.Withdrawal], or passes one on. It needs a key that the replicas answer.
 type keysWithdrawCmd struct {
 	ClientFlags
 	Node      string         `arg:"" help:"The tap, replica or checker whose key may be stolen."`
@@ -39,6 +40,9 @@ func (c keysWithdrawCmd) Run(ctx context.Context) error {
 		if err := accord.NoteWithdrawn(keysFolder(c.Dir), w.Node, w.NodeKey); err != nil {
 			fmt.Fprintf(os.Stderr, "Give \"loss declare\" a new key for this tap, if the history is ever lost, since %v.\n", err)
 		}
+	}
+	if !byItself && n.Key == w.NodeKey {
+		c.tellSite(ctx, w)
 	}
 	self, err := c.Self()
 	if err == nil && self.Node().Role == wire.Replica {
@@ -71,14 +75,35 @@ func (c keysWithdrawCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-// passOn returns an error that says how somebody else can give a withdrawal to the replicas.
-func (c keysWithdrawCmd) passOn(w *evidence.Withdrawal, why error) error {
+// tellSite has the gateways and the vaults refuse a tap's key, and says what to do about any that it cannot tell.
+func (c keysWithdrawCmd) tellSite(ctx context.Context, w *evidence.Withdrawal) {
+	const spreads = "They hear of it from any other tap that works, or from a vault that knows."
+	_, inside, _ := c.selves()
+	if inside == nil {
+		fmt.Printf("This folder has no gateway's or vault's key, so those were not told. %s\n"+
+			"To tell them at once, the operator runs this in a folder that has one:\n  %s\n", spreads, c.commandFor(w))
+		return
+	}
+	defer inside.Close()
+	if untold := ledger.TellSite(ctx, inside, w); len(untold) > 0 {
+		fmt.Printf("These have not confirmed that they refuse the key: %s. %s Otherwise run this again.\n", strings.Join(untold, ", "), spreads)
+	} else {
+		fmt.Println("Every gateway and vault refuses the key.")
+	}
+}
+
+// commandFor returns the command that passes a withdrawal on.
+func (c keysWithdrawCmd) commandFor(w *evidence.Withdrawal) string {
 	args := c.Node
 	if c.namesKey() {
 		args += fmt.Sprintf(" --key %x", c.Key[:])
 	}
-	return fmt.Errorf("%w\nThe key is not withdrawn yet. Have the office or any checker run:\n"+
-		"  tapseal keys withdraw --dir D %s --signature %x", why, args, w.Signature)
+	return fmt.Sprintf("tapseal keys withdraw --dir D %s --signature %x", args, w.Signature)
+}
+
+// passOn returns an error that says how somebody else can give a withdrawal to the replicas.
+func (c keysWithdrawCmd) passOn(w *evidence.Withdrawal, why error) error {
+	return fmt.Errorf("%w\nThe key is not withdrawn yet. Have the office or any checker run:\n  %s", why, c.commandFor(w))
 }
 
 func (c keysWithdrawCmd) namesKey() bool { return c.Key != wire.Key{} }

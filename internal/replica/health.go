@@ -32,6 +32,9 @@ type health struct {
 	losses *losses
 	counts *rules.VoteCountCache
 
+	needed atomic.Pointer[[]wire.Key] // the withdrawn keys that are let in: see deadkeys.go
+	closed []wire.Key                 // those whose connections it has closed; only cutOffWithdrawn uses it
+
 	ticked   vital
 	archived vital // or had nothing to archive
 }
@@ -98,26 +101,6 @@ func (h *health) answer(question string) bool {
 		return h.archived.age(h.uptime()) < archivingTime
 	}
 	return false
-}
-
-// cutOffWithdrawn is the task that refuses the checkers and the replicas whose keys have withdrawn themselves.
-//
-// Only a majority can certify the amendment that replaces a key. So a withdrawn replica is let in again while the others are
-// no majority. It is then one that may lie, as it was before.
-func (h *health) cutOffWithdrawn(_ context.Context, state rules.State) error {
-	var keys []wire.Key
-	var replicas []string
-	for _, n := range state.SelfWithdrawn() {
-		if n.Role == wire.Replica {
-			if !h.worksWithout(append(replicas, n.Name)...) {
-				continue
-			}
-			replicas = append(replicas, n.Name)
-		}
-		keys = append(keys, n.Key)
-	}
-	h.self.CutOff(keys)
-	return nil
 }
 
 // worksWithout tries whether this replica can sync its disk now, and copy from a majority that lacks the named ones.

@@ -11,7 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// Lease signs that the calling tap's key is in force. It first reads from a majority. Otherwise a replica that was cut off before
+// Lease signs that the calling tap's key is live, as answerNow has checked. It first reads from a majority. Otherwise a replica that was cut off before
 // an amendment or a withdrawal would go on renewing, and a liar could add the second lease.
 func (s *service) Lease(ctx context.Context, _ *pb.Empty) (*pb.Data, error) {
 	date := s.self.Machine.Now().Truncate(time.Minute) // before the reading, after which this process may be paused
@@ -20,9 +20,6 @@ func (s *service) Lease(ctx context.Context, _ *pb.Empty) (*pb.Data, error) {
 			return nil, err
 		}
 		tap := rpc.Caller(ctx)
-		if err := state.CheckLeasable(tap); err != nil {
-			return nil, rejected(err)
-		}
 		lease := &wire.Lease{Tap: tap.Name, TapKey: tap.Key, Date: uint64(max(0, date.Unix()))}
 		s.self.Sign(lease)
 		return &pb.Data{Data: wire.Marshal(lease)}, nil

@@ -157,8 +157,8 @@ func (r *receipts) compare(ctx context.Context, lookup *releaseLookup) error {
 // change of key void a true receipt. It leaves coverage in doubt, if it is of a lane of that key whose receipt window is not over.
 func (r *receipts) takeComplaint(ctx context.Context, state rules.State, lookup *releaseLookup) error {
 	err := evidence.VerifyReleaseIn(&lookup.release, state.Accord, state.LastSealed()+1)
-	if state.Withdrawn(&lookup.release) {
-		err = rules.ErrWithdrawn
+	if state.Disowned(&lookup.release) {
+		err = wire.ErrKeyWithdrawn
 	}
 	if err == nil {
 		return r.complain(ctx, state, lookup)

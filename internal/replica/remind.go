@@ -211,8 +211,10 @@ func (r *reminders) checkReminder(ctx context.Context, reminder *wire.Reminder) 
 	if _, err := reminder.Verify(state.Accord); err != nil {
 		return rejected(err)
 	}
-	if why := state.Contradiction(reminder); why != "" {
+	if why := state.Contradiction(state.Believed(reminder)); why != "" {
 		return r.guard.noteContradiction(state, why)
+	} else if state.Contradiction(reminder) != "" {
+		return errDeadKeys
 	}
 	if foreign {
 		return r.guard.recordRollback(rules.SecondGenesis)
@@ -244,11 +246,17 @@ func (r *reminders) checkInclusion(ctx context.Context, data []byte) error {
 	if wire.Unmarshal(data, n) != nil || n.Path == nil || n.Verify(state.Accord) != nil {
 		return rejected(errors.New("not a proof that a majority has cosigned"))
 	}
-	if why := state.ContradictsCosigned(n.Epoch, n.Path.EpochRoot, n.Path.Cosignatures[0].LogRoot); why != "" {
-		return r.guard.noteContradiction(state, why)
+	why := state.ContradictsCosigned(n.Epoch, n.Path.EpochRoot, n.Path.Cosignatures[0].LogRoot)
+	switch {
+	case why == "":
+		return nil
+	case !state.BelievesCosigned(n.Path.Cosignatures):
+		return errDeadKeys
 	}
-	return nil
+	return r.guard.noteContradiction(state, why)
 }
+
+var errDeadKeys = rejected(errors.New("it differs from the ledger, but rests on keys that have since been replaced or withdrawn"))
 
 // checkLane reports whether a cold start has left a lane without records that its tap says were committed. The tap
 // must then go on in a new lane. Its word gives no finding: only this replica's own bookmarks do.

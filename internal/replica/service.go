@@ -28,7 +28,7 @@ import (
 // outside lists the roles that may read hashes and counts. The operator's nodes cannot even connect (see rpc.MayTalk).
 var outside = []wire.Role{wire.Tap, wire.Replica, wire.Office, wire.Checker}
 
-// orRetired adds retired taps, so that one which was away can find out that it should exit.
+// orRetired adds dead keys, so that a node which was away can find out that it should exit.
 var orRetired = append([]wire.Role{wire.Retired}, outside...)
 
 // access says which roles may make each call. Only checkers may read openings.
@@ -70,7 +70,7 @@ var access = rpc.Access{
 
 	pb.Replica_Attestations_FullMethodName: {wire.Tap, wire.Office, wire.Checker, wire.Replica},
 
-	pb.Replica_Save_FullMethodName:  {wire.Tap, wire.Office, wire.Checker},
+	pb.Replica_Save_FullMethodName:  {wire.Tap, wire.Office, wire.Checker, wire.Retired}, // A dead key may only withdraw itself.
 	pb.Replica_Notes_FullMethodName: {wire.Office},
 
 	pb.Replica_Bulletin_FullMethodName: {wire.Tap, wire.Office},
@@ -121,11 +121,14 @@ func answerQueued[T any](ctx context.Context, s *service, read reading, do func(
 
 // answerNow runs a call on an up-to-date state, without queueing. It is for calls that cost little or mostly wait.
 func answerNow[T any](ctx context.Context, read reading, do func(rules.State) (*T, error)) (*T, error) {
-	var reply *T
 	state, err := read(ctx)
-	if err == nil {
-		reply, err = do(state)
+	if err != nil {
+		return nil, toStatus(err)
 	}
+	if err := checkCaller(ctx, state); err != nil {
+		return nil, err
+	}
+	reply, err := do(state)
 	return reply, toStatus(err)
 }
 
@@ -168,25 +171,27 @@ func (s *service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progre
 	if len(metadata.ValueFromIncomingContext(ctx, quorum.CheckKey)) > 0 {
 		return new(pb.Progress), toStatus(s.copier.checkInTouch(ctx))
 	}
-	read := s.copier.polling(req.Known == nil && !isRepeated(ctx))
-	return answerNow(ctx, read, func(state rules.State) (reply *pb.Progress, _ error) {
-		state = s.longPoll(ctx, state, func(state rules.State) bool {
-			// Ledger time changes at every tick, so leave it out of the comparison with what the caller knows.
-			reply = s.progress(state).Message()
-			reply.Time, reply.Upgraded = req.Known.GetTime(), req.Known.GetUpgraded()
-			return req.Known == nil || !proto.Equal(reply, req.Known)
-		})
-		reply.Time, reply.Upgraded = int64(s.clock.Now()), s.upgraded.Load()
-		// Most new facts do not change the status, and need not be spread for it.
-		status := s.timeless(state)
-		if shown := s.shown.Load(); shown == nil || *shown != status {
-			if err := s.copier.spread(ctx, state); err != nil {
-				return nil, err
-			}
-			s.shown.Store(&status)
-		}
-		return reply, nil
+	state, err := s.copier.polling(req.Known == nil && !isRepeated(ctx))(ctx)
+	if err != nil {
+		return nil, toStatus(err)
+	}
+	var reply *pb.Progress
+	state = s.longPoll(ctx, state, func(state rules.State) bool {
+		// Ledger time changes at every tick, so leave it out of the comparison with what the caller knows.
+		reply = s.progress(state).Message()
+		reply.Time, reply.Upgraded = req.Known.GetTime(), req.Known.GetUpgraded()
+		return req.Known == nil || !proto.Equal(reply, req.Known)
 	})
+	reply.Time, reply.Upgraded = int64(s.clock.Now()), s.upgraded.Load()
+	// Most new facts do not change the status, and need not be spread for it.
+	status := s.timeless(state)
+	if shown := s.shown.Load(); shown == nil || *shown != status {
+		if err := s.copier.spread(ctx, state); err != nil {
+			return nil, toStatus(err)
+		}
+		s.shown.Store(&status)
+	}
+	return reply, nil
 }
 
 func (s *service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
@@ -310,7 +315,9 @@ func (s *service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data])
 }
 
 func (s *service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	if req.Stored {
+	if err := checkCaller(out.Context(), s.local()); err != nil {
+		return err
+	} else if req.Stored {
 		return s.sendFiledBundle(req.Epoch, out)
 	}
 	read := s.evidenceOf(req.Epoch, req.Epoch)
@@ -378,8 +385,8 @@ func (s *service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Open
 		}
 		return reply, err
 	}
-	alone := func() (*pb.OpeningReply, error) { return fetch(s.local()) }
-	if reply, err := inQueue(ctx, &s.queue, alone); err == nil {
+	alone := func(context.Context) (rules.State, error) { return s.local(), s.guard.checkReady() }
+	if reply, err := answerQueued(ctx, s, alone, fetch); err == nil {
 		return reply, nil
 	}
 	return answerQueued(ctx, s, s.copier.fresh, fetch)

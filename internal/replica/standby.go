@@ -16,9 +16,6 @@ import (
 // replica holds. The tap believes only what a majority tells it.
 func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, error) {
 	state, tap := s.local(), rpc.Caller(ctx).Name
-	if state.KeyWithdrawn(rpc.Caller(ctx)) { // It could say that a sample is given up, or put the deadline off.
-		return nil, toStatus(rejected(rules.ErrWithdrawn))
-	}
 	s.observer.Called(tap, s.uptime())
 	if err := s.guard.checkReady(); err != nil {
 		return nil, toStatus(err)
@@ -44,6 +41,7 @@ func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, 
 	reply.Progress.Upgraded = s.upgraded.Load()
 	reply.LostOpening = s.losses.first(state.LastArchived())
 	reply.OrdinaryOpening, reply.RoomBeyond = s.divideRoom(state)
+	reply.Withdrawals = progress.withdrawals
 	reply.Extension = s.herald.word()
 	return reply, nil
 }

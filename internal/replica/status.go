@@ -14,6 +14,8 @@ type progress struct {
 	revealed map[uint64][]byte
 	samples  uint64 // how many an epoch is likely to get
 	revision uint64
+
+	withdrawals []byte // for the taps to pass inward
 }
 
 // progress returns the progress in a state. It remembers the latest, which every tap asks for several times a second.
@@ -24,6 +26,7 @@ func (s *service) progress(state rules.State) progress {
 			Sealed: state.LastSealed(), Published: state.LastSealed(), Drawn: state.LastDrawn(),
 			Settled: state.LastSettled(), Frozen: state.LastArchived(), Amendments: state.AmendmentCount(), Released: state.Released(),
 		}}
+		p.withdrawals = state.TapWithdrawals().Marshal()
 		p.samples = uint64(state.OpenPolicy().Samples)
 		if seal := state.Seal(p.Sealed); seal != nil {
 			p.samples = max(p.samples, uint64(seal.SampleCount(state.Accord)))

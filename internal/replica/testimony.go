@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 
@@ -21,8 +22,8 @@ func (s *service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Fact
 	if err == nil {
 		err = s.guard.check(s.local(), recovery.Audit)
 	}
-	if err != nil {
-		return toStatus(err)
+	if err := cmp.Or(toStatus(err), checkCaller(ctx, s.local())); err != nil {
+		return err
 	}
 	t := &evidence.Testimony{
 		Scope:  evidence.Scope{Skip: req.After, Through: req.Through, Unobserved: req.Skip},

@@ -27,6 +27,13 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Amendments, keys, moves and retirements
 
+- [Replaced keys could stop the replicas for good](replaced-keys-stop-the-replicas.md)
+- [Gateways and vaults went on working for a withdrawn tap key](site-never-hears-of-a-withdrawal.md)
+- [A refilled replica gave samples to a withdrawn checker](refilled-replica-serves-a-withdrawn-checker.md)
+- [Dead keys could still withdraw a tap, reply and give opinions](dead-keys-sign-passed-on-statements.md)
+- [A withdrawn replica's key could read everything once another replica was down](withdrawn-replica-reads-again.md)
+- [Anybody could use up the office's cases by sending one reply again](resent-reply-uses-up-the-cases.md)
+- [The worker for GPUs took anybody's work](gpu-worker-takes-anybodys-work.md)
 - [One checker that was down at an update took the model out of service](absent-checker-stops-a-model.md)
 - [An office that was cut off served an old `/accord.toml`](accord-file-served-stale.md)
 - [A damaged `amended.toml` was never mended](damaged-amendments-never-mended.md)

@@ -3,6 +3,7 @@ package restarts
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -137,7 +138,7 @@ func TestAWithdrawnKeyNeitherOpensASampleNorGivesOneUp(t *testing.T) {
 		bubble.Eventually(t, "a draw", func() bool { return c.Progress().Drawn > 0 })
 		thief := c.As("tap-0")
 		results, err := ledger.New(thief).Reveal(t.Context(), 1, quorum.Opening{Blob: []byte("not the sample")})
-		if err != nil || results[0] == nil {
+		if !errors.Is(err, quorum.ErrRejected) {
 			t.Errorf("a false opening got %v, %v", results, err)
 		}
 		if _, err := replicapb.NewReplicaClient(thief.RPC.Dial("replica-0")).StandBy(t.Context(), new(replicapb.Data)); err == nil {

@@ -679,7 +679,7 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
 	"BlobsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x012\xea\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x012\xa7\x04\n" +
 	"\x05Relay\x12@\n" +
 	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x1c.tapseal.replica.SettledSeal\x12L\n" +
 	"\bRevealed\x12 .tapseal.replica.RevealedRequest\x1a\x1e.tapseal.replica.RevealedReply\x12E\n" +
@@ -687,7 +687,8 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\aRestore\x12\".tapseal.replica.EncryptedOpenings\x1a\x16.tapseal.replica.Empty\x12F\n" +
 	"\x06Judged\x12\x1e.tapseal.replica.JudgedRequest\x1a\x1c.tapseal.replica.JudgedReply\x12=\n" +
 	"\x06Stored\x12\x15.tapseal.replica.Data\x1a\x1c.tapseal.replica.StoredLanes\x12<\n" +
-	"\x06Report\x12\x16.tapseal.replica.Empty\x1a\x1a.tapseal.replica.TapReportB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
+	"\x06Report\x12\x16.tapseal.replica.Empty\x1a\x1a.tapseal.replica.TapReport\x12;\n" +
+	"\vWithdrawals\x12\x15.tapseal.replica.Data\x1a\x15.tapseal.replica.DataB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
 
 var (
 	file_core_proto_replicapb_relay_proto_rawDescOnce sync.Once
@@ -743,15 +744,17 @@ var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
 	5,  // 14: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
 	19, // 15: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Data
 	20, // 16: tapseal.replica.Relay.Report:input_type -> tapseal.replica.Empty
-	7,  // 17: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
-	4,  // 18: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
-	9,  // 19: tapseal.replica.Relay.Open:output_type -> tapseal.replica.EncryptedOpenings
-	20, // 20: tapseal.replica.Relay.Restore:output_type -> tapseal.replica.Empty
-	6,  // 21: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
-	1,  // 22: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
-	0,  // 23: tapseal.replica.Relay.Report:output_type -> tapseal.replica.TapReport
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
+	19, // 17: tapseal.replica.Relay.Withdrawals:input_type -> tapseal.replica.Data
+	7,  // 18: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
+	4,  // 19: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
+	9,  // 20: tapseal.replica.Relay.Open:output_type -> tapseal.replica.EncryptedOpenings
+	20, // 21: tapseal.replica.Relay.Restore:output_type -> tapseal.replica.Empty
+	6,  // 22: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
+	1,  // 23: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
+	0,  // 24: tapseal.replica.Relay.Report:output_type -> tapseal.replica.TapReport
+	19, // 25: tapseal.replica.Relay.Withdrawals:output_type -> tapseal.replica.Data
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name

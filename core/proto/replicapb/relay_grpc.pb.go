@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Relay_Prunable_FullMethodName = "/tapseal.replica.Relay/Prunable"
-	Relay_Revealed_FullMethodName = "/tapseal.replica.Relay/Revealed"
-	Relay_Open_FullMethodName     = "/tapseal.replica.Relay/Open"
-	Relay_Restore_FullMethodName  = "/tapseal.replica.Relay/Restore"
-	Relay_Judged_FullMethodName   = "/tapseal.replica.Relay/Judged"
-	Relay_Stored_FullMethodName   = "/tapseal.replica.Relay/Stored"
-	Relay_Report_FullMethodName   = "/tapseal.replica.Relay/Report"
+	Relay_Prunable_FullMethodName    = "/tapseal.replica.Relay/Prunable"
+	Relay_Revealed_FullMethodName    = "/tapseal.replica.Relay/Revealed"
+	Relay_Open_FullMethodName        = "/tapseal.replica.Relay/Open"
+	Relay_Restore_FullMethodName     = "/tapseal.replica.Relay/Restore"
+	Relay_Judged_FullMethodName      = "/tapseal.replica.Relay/Judged"
+	Relay_Stored_FullMethodName      = "/tapseal.replica.Relay/Stored"
+	Relay_Report_FullMethodName      = "/tapseal.replica.Relay/Report"
+	Relay_Withdrawals_FullMethodName = "/tapseal.replica.Relay/Withdrawals"
 )
 
 // RelayClient is the client API for Relay service.
@@ -52,6 +53,9 @@ type RelayClient interface {
 	Stored(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StoredLanes, error)
 	// Report returns the tap's latest report. Gateways may call it too.
 	Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TapReport, error)
+	// Withdrawals returns the evidence.Withdrawals of taps' keys that a majority of the replicas has told this tap. It ignores the request.
+	// Gateways and vaults answer this call too, and first take those in the request.
+	Withdrawals(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Data, error)
 }
 
 type relayClient struct {
@@ -132,6 +136,16 @@ func (c *relayClient) Report(ctx context.Context, in *Empty, opts ...grpc.CallOp
 	return out, nil
 }
 
+func (c *relayClient) Withdrawals(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Data, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Data)
+	err := c.cc.Invoke(ctx, Relay_Withdrawals_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RelayServer is the server API for Relay service.
 // All implementations must embed UnimplementedRelayServer
 // for forward compatibility.
@@ -156,6 +170,9 @@ type RelayServer interface {
 	Stored(context.Context, *Data) (*StoredLanes, error)
 	// Report returns the tap's latest report. Gateways may call it too.
 	Report(context.Context, *Empty) (*TapReport, error)
+	// Withdrawals returns the evidence.Withdrawals of taps' keys that a majority of the replicas has told this tap. It ignores the request.
+	// Gateways and vaults answer this call too, and first take those in the request.
+	Withdrawals(context.Context, *Data) (*Data, error)
 	mustEmbedUnimplementedRelayServer()
 }
 
@@ -186,6 +203,9 @@ func (UnimplementedRelayServer) Stored(context.Context, *Data) (*StoredLanes, er
 }
 func (UnimplementedRelayServer) Report(context.Context, *Empty) (*TapReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
+}
+func (UnimplementedRelayServer) Withdrawals(context.Context, *Data) (*Data, error) {
+	return nil, status.Error(codes.Unimplemented, "method Withdrawals not implemented")
 }
 func (UnimplementedRelayServer) mustEmbedUnimplementedRelayServer() {}
 func (UnimplementedRelayServer) testEmbeddedByValue()               {}
@@ -334,6 +354,24 @@ func _Relay_Report_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Relay_Withdrawals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Data)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RelayServer).Withdrawals(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Relay_Withdrawals_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RelayServer).Withdrawals(ctx, req.(*Data))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Relay_ServiceDesc is the grpc.ServiceDesc for Relay service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -368,6 +406,10 @@ var Relay_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Report",
 			Handler:    _Relay_Report_Handler,
+		},
+		{
+			MethodName: "Withdrawals",
+			Handler:    _Relay_Withdrawals_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

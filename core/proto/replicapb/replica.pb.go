@@ -292,6 +292,7 @@ type StandByReply struct {
 	LostOpening     uint64                 `protobuf:"varint,6,opt,name=lost_opening,json=lostOpening,proto3" json:"lost_opening,omitempty"`                                                  // the oldest epoch that is not archived and needs an opening that is gone from every replica
 	OrdinaryOpening uint64                 `protobuf:"varint,7,opt,name=ordinary_opening,json=ordinaryOpening,proto3" json:"ordinary_opening,omitempty"`                                      // see relay.Room
 	RoomBeyond      uint64                 `protobuf:"varint,8,opt,name=room_beyond,json=roomBeyond,proto3" json:"room_beyond,omitempty"`                                                     // likewise
+	Withdrawals     []byte                 `protobuf:"bytes,30,opt,name=withdrawals,proto3" json:"withdrawals,omitempty"`                                                                     // see Relay.Withdrawals
 	Extension       []byte                 `protobuf:"bytes,20,opt,name=extension,proto3" json:"extension,omitempty"`                                                                         // a wire.Extension, while the next seal waits for absent nodes
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -381,6 +382,13 @@ func (x *StandByReply) GetRoomBeyond() uint64 {
 		return x.RoomBeyond
 	}
 	return 0
+}
+
+func (x *StandByReply) GetWithdrawals() []byte {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
 }
 
 func (x *StandByReply) GetExtension() []byte {
@@ -2253,7 +2261,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x1f\n" +
 	"\vas_archived\x18\x0f \x01(\bR\n" +
 	"asArchived\x12\x16\n" +
-	"\x06stored\x18\x10 \x01(\bR\x06stored\"\xa4\x03\n" +
+	"\x06stored\x18\x10 \x01(\bR\x06stored\"\xc6\x03\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
@@ -2263,7 +2271,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\flost_opening\x18\x06 \x01(\x04R\vlostOpening\x12)\n" +
 	"\x10ordinary_opening\x18\a \x01(\x04R\x0fordinaryOpening\x12\x1f\n" +
 	"\vroom_beyond\x18\b \x01(\x04R\n" +
-	"roomBeyond\x12\x1c\n" +
+	"roomBeyond\x12 \n" +
+	"\vwithdrawals\x18\x1e \x01(\fR\vwithdrawals\x12\x1c\n" +
 	"\textension\x18\x14 \x01(\fR\textension\x1a;\n" +
 	"\rRevealedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

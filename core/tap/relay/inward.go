@@ -26,6 +26,7 @@ var access = rpc.Access{
 	pb.Replica_Seal_FullMethodName:       {wire.Vault},
 	pb.Replica_Proofs_FullMethodName:     {wire.Vault},
 	pb.Relay_Report_FullMethodName:       {wire.Gateway, wire.Vault},
+	pb.Relay_Withdrawals_FullMethodName:  {wire.Gateway, wire.Vault},
 	pb.Relay_Prunable_FullMethodName:     {wire.Vault},
 	pb.Relay_Revealed_FullMethodName:     {wire.Vault},
 	pb.Relay_Judged_FullMethodName:       {wire.Vault},
@@ -84,6 +85,17 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 
 func (s service) Report(context.Context, *pb.Empty) (*pb.TapReport, error) {
 	return s.Relay.Report.Load(), nil
+}
+
+func (s service) Withdrawals(context.Context, *pb.Data) (*pb.Data, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, one := range s.replies {
+		if s.majority(func(a reply) bool { return slices.Equal(a.Withdrawals, one.Withdrawals) }) {
+			return &pb.Data{Data: one.Withdrawals}, nil
+		}
+	}
+	return nil, errAskAnother
 }
 
 func (s service) Amendments(_ context.Context, caller *pb.AccordVersion) (*pb.Facts, error) {

@@ -35,27 +35,28 @@ func TestTheOfficeAcceptsOnlyTheReplyThatItsInspectorSaw(t *testing.T) {
 }
 
 func TestTheOtherPartiesCanFileOnlySoMuch(t *testing.T) {
-	facts := evidencetest.New(t).ExplainedCase(oneMismatch)
+	p := evidencetest.New(t)
+	facts := p.ExplainedCase(oneMismatch)
 	first, opinion := *facts[1].(*evidence.Reply), *facts[2].(*evidence.Opinion)
 	all, now := evidence.Cases{}.With(facts[:3]...), first.Date().Add(time.Hour)
 	next := first
 	next.Number++
 	opinion.Supports = false
 	for name, err := range map[string]error{
-		"a second opinion":        Admit(all, &opinion, now),
-		"a reply that is old":     Admit(all, &next, now.Add(48*time.Hour)),
-		"a reply after the close": Admit(all.With(facts[3]), &next, now),
-		"a closure":               Admit(all, facts[3].(evidence.CaseFact), now),
-		"a reply to no question":  Admit(evidence.Cases{}, &first, now),
+		"a second opinion":        Admit(p.Accord, all, &opinion, now),
+		"a reply that is old":     Admit(p.Accord, all, &next, now.Add(48*time.Hour)),
+		"a reply after the close": Admit(p.Accord, all.With(facts[3]), &next, now),
+		"a closure":               Admit(p.Accord, all, facts[3].(evidence.CaseFact), now),
+		"a reply to no question":  Admit(p.Accord, evidence.Cases{}, &first, now),
 	} {
 		if err == nil {
 			t.Errorf("%s is admitted", name)
 		}
 	}
-	for ; Admit(all, &next, now) == nil; next.Number++ {
+	for ; Admit(p.Accord, all, &next, now) == nil; next.Number++ {
 		all = all.With(new(next))
 	}
-	if n := len(all.All()[0].Replies); n != maxReplies || Admit(all, &first, now) != nil {
+	if n := len(all.All()[0].Replies); n != maxReplies || Admit(p.Accord, all, &first, now) != nil {
 		t.Errorf("the case took %d replies, or refuses one that is sent twice", n)
 	}
 }

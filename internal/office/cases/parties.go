@@ -17,6 +17,9 @@ import (
 // maxReplies bounds what the operator can have the replicas store for one case.
 const maxReplies = 8
 
+// maxFilings bounds what replies that were refused, or did not arrive, can leave there. Each leaves up to two.
+const maxFilings = 16 * maxReplies
+
 var errFull = InvalidError(fmt.Sprintf("A case takes at most %d replies.", maxReplies))
 
 // passLife is how far a pass's time may be from the office's.
@@ -86,14 +89,17 @@ func (d Docket) Verify(a *wire.Accord) (_ *wire.Accord, all evidence.Cases, err 
 	return a, all.With(facts...), nil
 }
 
-// Admit returns nil if the office should file a verified statement that another party sends.
-func Admit(all evidence.Cases, f evidence.CaseFact, now time.Time) error {
+// Admit returns nil if the office should file a verified statement that another party sends. Only the replicas know of withdrawn
+// keys, and refuse those themselves.
+func Admit(a *wire.Accord, all evidence.Cases, f evidence.CaseFact, now time.Time) error {
 	c := all.Named(f.CaseID().String())
 	switch {
 	case c == nil || c.ID != f.CaseID():
 		return InvalidError("There is no such case.")
 	case all.Has(f):
 		return nil
+	case evidence.CheckSigner(wire.LiveKeys{Accord: a}, f) != nil:
+		return InvalidError("An amendment has replaced the key that signed this.")
 	}
 	switch f := f.(type) {
 	case *evidence.Reply:
@@ -102,7 +108,10 @@ func Admit(all evidence.Cases, f evidence.CaseFact, now time.Time) error {
 		if c.Reply(f.Reply) == nil {
 			return InvalidError("The case has no such reply.")
 		}
-		same := func(o *evidence.Opinion) bool { return o.Signer == f.Signer && o.Reply == f.Reply }
+		// What a stolen key said before it was replaced must not silence the checker.
+		same := func(o *evidence.Opinion) bool {
+			return o.Signer == f.Signer && o.Reply == f.Reply && evidence.CheckSigner(wire.LiveKeys{Accord: a}, o) == nil
+		}
 		if slices.ContainsFunc(c.Opinions, same) {
 			return InvalidError("This checker has already given its opinion of that reply.")
 		}
@@ -115,7 +124,7 @@ func admitReply(c *evidence.Case, r *evidence.Reply, now time.Time) error {
 	switch {
 	case len(c.Closures) > 0:
 		return errClosed
-	case len(c.Replies) >= maxReplies:
+	case len(c.Replies) >= maxReplies, len(c.Filings) >= maxFilings:
 		return errFull
 	case int(r.Number) != len(c.Replies)+1:
 		return InvalidError("Another reply has come meanwhile. Look at the case, and reply again.")

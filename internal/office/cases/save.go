@@ -3,12 +3,14 @@ package cases
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -88,6 +90,9 @@ func (s *saving) close(ctx context.Context, closure *evidence.Closure) error {
 const rivalWait = 5 * time.Second
 
 func (s *saving) reply(ctx context.Context, reply *evidence.Reply) error {
+	if s.reading.Cases.Has(reply) { // Anybody may have a copy, so sending it again must store nothing new.
+		return s.save(ctx, reply)
+	}
 	filing := evidence.Filing{Attempt: rand.Uint64()}
 	c, err := s.saveAndRead(ctx, s.signed(filing, reply))
 	for began := time.Now(); err == nil; c, err = s.read(ctx, reply.Case) {
@@ -95,7 +100,10 @@ func (s *saving) reply(ctx context.Context, reply *evidence.Reply) error {
 		var refusal error
 		switch {
 		case c.Reply(evidence.HashOf(reply)) != nil, len(c.Closures) == 0 && len(waiting) <= room:
-			return s.save(ctx, reply)
+			refusal = s.save(ctx, reply)
+			if !errors.Is(refusal, quorum.ErrRejected) {
+				return refusal
+			}
 		case len(c.Closures) > 0:
 			return errClosed
 		case slices.Index(waiting, evidence.HashOf(reply).String()) >= room:

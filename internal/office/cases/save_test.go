@@ -136,3 +136,50 @@ func TestNoNodeOfTheOperatorCanSendAnExplanationOut(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplyThatIsSentAgainOrRefusedUsesUpNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newOpenCase(t)
+		first := c.reply(1, 1)
+		for range 3 {
+			if _, err := cases.Save(t.Context(), c.As("office-0"), c.Reading(), first); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if n := len(c.read().Filings); n != 1 {
+			t.Errorf("one reply has %d filings", n)
+		}
+		var stolen []*evidence.Reply
+		for cause := range evidence.ReplyCause(8) {
+			stolen = append(stolen, c.reply(2, cause))
+		}
+		c.Amend(c.NewKey("operator"))
+		for _, r := range stolen {
+			if cases.Admit(c.Accord(), c.Reading().Cases, r, r.Date()) == nil || c.save(r) == nil {
+				t.Error("the office, or the replicas, took a replaced key's reply")
+			}
+		}
+		if err := c.save(c.reply(2, 9)); err != nil {
+			t.Errorf("the true reply got %v", err)
+		}
+	})
+}
+
+func TestWhatAStolenKeySaidDoesNotSilenceItsChecker(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newOpenCase(t)
+		reply := c.reply(1, 1)
+		opinion := func(supports bool) *evidence.Opinion {
+			o := &evidence.Opinion{Case: c.id, Reply: evidence.HashOf(reply), Supports: supports}
+			c.As("checker-2").Sign(o)
+			return o
+		}
+		if err := errors.Join(c.save(reply), c.save(opinion(true))); err != nil {
+			t.Fatal(err)
+		}
+		c.Amend(c.NewKey("checker-2"))
+		if err := cases.Admit(c.Accord(), c.Reading().Cases, opinion(false), time.Now()); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"net/http"
@@ -234,9 +235,10 @@ func (q *query) takeStatement() (any, error) {
 	q.console.filing.Lock() // so that statements which come together cannot pass the limits
 	defer q.console.filing.Unlock()
 	q.snapshot = q.console.snapshot.Load()
-	if err := cases.Admit(q.snapshot.Cases, f, q.now); err != nil {
+	if err := cases.Admit(q.accord, q.snapshot.Cases, f, q.now); err != nil {
 		return nil, err
 	}
+	q.Request = q.WithContext(context.WithoutCancel(q.Context())) // A caller that hangs up must leave no filing without its reply.
 	_, _, err = q.fileInCase(f)
 	return struct{}{}, err // Whoever has a copy of the statement could send it, so the answer says nothing more.
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/reports"
 	"github.com/tapseal/tapseal/internal/operator/requestlog"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -100,6 +101,8 @@ type gateway struct {
 func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	withdrawals := ledger.LoadWithdrawals(self)
+	withdrawals.CatchUp(ctx)
 	client, err := retention.NewClient(serving, self)
 	if err != nil {
 		return err
@@ -107,6 +110,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	var remembering sync.WaitGroup
 	defer func() { stop(); remembering.Wait() }()
 	remembering.Go(func() { client.Remember(serving) })
+	remembering.Go(func() { withdrawals.Follow(serving) })
 	g := &gateway{self: self, engines: engines, capacity: uint32(capacity), retention: client, started: time.Now()}
 	g.line.crowded, g.framesDue = engines.Crowded, make(chan struct{}, 1)
 	log, finishLog, err := requestlog.Open(self, engines.Log, client.Late)
@@ -127,7 +131,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	go reports.Export(serving, self)
 
 	defer context.AfterFunc(ctx, func() { g.drain(context.Cause(ctx)); stop() })()
-	srv := self.RPC.Server(rpc.Access{
+	srv := self.RPC.Server(ledger.WithdrawalsAccess, rpc.Access{
 		linkpb.Link_Connect_FullMethodName:   {wire.Tap},
 		vaultpb.Gateway_Packs_FullMethodName: {wire.Gateway},
 		fleetpb.Fleet_Follow_FullMethodName:  {wire.Gateway},
@@ -137,6 +141,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	if engines.Fleet != nil {
 		fleetpb.RegisterFleetServer(srv, engines.Fleet)
 	}
+	withdrawals.Register(srv)
 	vaultpb.RegisterGatewayServer(srv, client.Peers())
 	logpb.RegisterRequestLogServer(srv, log.Service())
 	linkpb.RegisterLinkServer(srv, g)

@@ -51,6 +51,8 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	defer following.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	v.withdrawals.CatchUp(ctx)
+	following.Go(func() { v.withdrawals.Follow(ctx) })
 	client := ledger.New(self)
 	revealer := newRevealer(self, client, options)
 	v.revealing, revealer.drawn = revealer.active, v.drawn

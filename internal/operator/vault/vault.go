@@ -37,6 +37,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/intake"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -65,6 +66,7 @@ type Vault struct {
 
 	localStore
 	self        *node.Self
+	withdrawals *ledger.Withdrawals
 	pinned      pinnedFolder
 	folderAway  atomic.Bool // as maintain last found
 	covered     atomic.Bool // see covered.go
@@ -122,6 +124,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 		return nil, err
 	}
 	v := &Vault{self: self, capacity: capacity, keys: retention.Fingerprints(self.Secrets)}
+	v.withdrawals = ledger.LoadWithdrawals(self)
 	v.saver.self = self
 	v.saver.load(&v.committed)
 	v.loadSettled()
@@ -210,7 +213,8 @@ func (v *Vault) Serve(ctx context.Context) error {
 		},
 		Answer: func(question string) bool { return retention.AnswerAsVault(v.self.Secrets, question) },
 	})
-	srv := v.self.RPC.Server(access)
+	srv := v.self.RPC.Server(access, ledger.WithdrawalsAccess)
+	v.withdrawals.Register(srv)
 	vaultpb.RegisterVaultServer(srv, server{Vault: v})
 	err := v.self.RPC.Serve(ctx, srv)
 	if context.Cause(ctx) == errFolderSwapped {

@@ -40,6 +40,9 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkCaller(caller, f); err != nil {
+		return nil, err
+	}
 	var signer string
 	switch f := f.(type) {
 	case *wire.LaneClaim:
@@ -107,6 +110,9 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 	if err := f.Verify(s.Accord); err != nil {
 		return nil, err
 	}
+	if err := s.checkPassedOn(f); err != nil && s.Lacks(f) {
+		return nil, err
+	}
 	if len(s.NeedsVouching(f)) > 0 {
 		return nil, errors.New("it rests on a key that has been replaced")
 	}
@@ -146,8 +152,8 @@ func laneLimits(taps int) (share, common int) {
 // admitLane limits how fast a tap claims new lanes.
 func (s State) admitLane(claim *wire.LaneClaim) error {
 	tap := claim.Lane.Tap
-	if s.Withdrawn(claim) {
-		return ErrWithdrawn
+	if s.Disowned(claim) {
+		return wire.ErrKeyWithdrawn
 	}
 	if claim.Lane.Number == 0 || s.IsClaimed(claim.Lane) {
 		return nil

@@ -49,12 +49,12 @@ func (s State) keyHasEnded(o *wire.Order) bool {
 	for last != nil && a.Version() != last.Version && a.Previous() != nil {
 		a = a.Previous()
 	}
-	return a.SignedWithEndedKey(o, s.LastSealed()+1)
+	return evidence.CheckSigner(wire.LiveKeys{Accord: a, Progress: &wire.Progress{Sealed: s.LastSealed() + 1}}, o) != nil
 }
 
 // keyIsEnding reports whether an order is signed with a key that no seal after the open epoch's may take.
 func (s State) keyIsEnding(o *wire.Order) bool {
-	return s.certifiedAccord().SignedWithEndedKey(o, s.LastSealed()+2)
+	return evidence.CheckSigner(wire.LiveKeys{Accord: s.certifiedAccord(), Progress: &wire.Progress{Sealed: s.LastSealed() + 2}}, o) != nil
 }
 
 // lacksOrder reports whether an order would be news. One whose key is ending must not keep the office from ordering its reserve.

@@ -71,7 +71,7 @@ func (s State) HasEverySeal() bool {
 func (s State) UnopenedLaneExhibit(release *wire.Release, cause evidence.Cause) *evidence.Exhibit {
 	tap := release.Lane.Tap
 	for e := range exhibits.under(cause.String()).under(tap).values(s) {
-		if id := (wire.LaneID{Tap: tap, Number: e.Number}); id.Number > 0 && !s.IsClaimed(id) && s.Accord.SignedWithOneKey(&e.NonInclusion.Release, release, wire.Tap) {
+		if id := (wire.LaneID{Tap: tap, Number: e.Number}); id.Number > 0 && !s.IsClaimed(id) && evidence.SignedWithOneKey(s.Accord, &e.NonInclusion.Release, release, wire.Tap) {
 			return e
 		}
 	}

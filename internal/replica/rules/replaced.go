@@ -19,8 +19,8 @@ func (s State) NeedsVouching(f wire.Fact) []wire.Hash {
 		return nil
 	}
 	parts := evidence.RestsOnReplacedKeys(s.Accord, s.LastSealed()+1, f)
-	if e, ok := f.(*evidence.Exhibit); ok && slices.ContainsFunc(e.TapsStatements(), s.Withdrawn) {
-		parts = []wire.Hash{sha256.Sum256([]byte(e.Key()))}
+	if e, ok := f.(*evidence.Exhibit); ok && slices.ContainsFunc(e.TapsStatements(), s.Disowned) || s.checkPassedOn(f) != nil {
+		parts = []wire.Hash{sha256.Sum256([]byte(f.Key()))}
 	}
 	if len(parts) == 0 || !s.Lacks(f) {
 		return nil
@@ -41,7 +41,7 @@ func (s State) NeedsVouching(f wire.Fact) []wire.Hash {
 // InForce reports whether a verified statement is signed with a key that is neither withdrawn, nor replaced before
 // the open epoch.
 func (s State) InForce(st wire.Statement) bool {
-	return !s.Accord.SignedWithReplacedKey(st, s.LastSealed()+1) && !s.Withdrawn(st)
+	return !s.Accord.SignedWithReplacedKey(st, s.LastSealed()+1) && !s.Disowned(st)
 }
 
 // ByLanesKey reports whether a verified statement about a lane is signed with a key that is in force, or that claimed the lane.
@@ -53,7 +53,7 @@ func (s State) ByLanesKey(id wire.LaneID, st wire.Statement) bool {
 // one that opened the lane: it may have reached only one replica before the tap's key was replaced.
 func (s State) claimByKeyOf(id wire.LaneID, st wire.Statement) *wire.LaneClaim {
 	for _, claim := range s.claims(id) {
-		if claim != nil && s.Accord.SignedWithOneKey(claim, st, wire.Tap) {
+		if claim != nil && evidence.SignedWithOneKey(s.Accord, claim, st, wire.Tap) {
 			return claim
 		}
 	}

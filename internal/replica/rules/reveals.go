@@ -88,8 +88,8 @@ func (s State) AdmitReveal(caller string, r *wire.Reveal, blob []byte) error {
 		return errors.New("the blob is larger than any opening")
 	case held != nil && held.Blob != r.Blob:
 		return ErrConflict
-	case held == nil && s.Withdrawn(r):
-		return ErrWithdrawn
+	case held == nil && s.Disowned(r):
+		return wire.ErrKeyWithdrawn
 	}
 	return nil
 }

@@ -1,74 +1,93 @@
 package rules
 
 import (
-	"errors"
-	"slices"
+	"strings"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// A tap's key that the operator has withdrawn counts as replaced (replaced.go), by none. A replica's or a checker's that has
-// withdrawn itself is cut off, and what it has signed stands.
+// This file gives [wire.LiveKeys] what the ledger knows: the withdrawals, the certified amendments and the last seal.
 
 // withdrawal/NODE/KEY holds each [evidence.Withdrawal], for good.
 var withdrawals = prefix[*evidence.Withdrawal]{"withdrawal/", statement[evidence.Withdrawal]()}
 
-// ErrWithdrawn refuses what such a key has signed.
-var ErrWithdrawn = errors.New("the operator has withdrawn this key of the tap's, so an amendment must replace it")
-
-// Withdrawn reports whether a statement is signed with such a key.
-func (s State) Withdrawn(st wire.Statement) bool {
-	for w := range withdrawals.values(s) {
-		if w.Covers(s.Accord, st) {
-			return true
-		}
-	}
-	// Others refuse a tap's old key as soon as an amendment replaces it, so it must not convict until that epoch either.
-	latest := s.certifiedAccord()
-	for terms := range latest.Since(s.LastSealed() + 1) {
-		if terms == latest {
-			continue
-		}
-		for _, was := range terms.Own().Nodes {
-			now, listed := latest.Own().Node(was.Name)
-			replaced := evidence.Withdrawal{Node: was.Name, NodeKey: was.Key}
-			if was.Role == wire.Tap && listed && now.Key != was.Key && replaced.Covers(s.Accord, st) {
-				return true
-			}
-		}
-	}
-	return false
+// LiveKeys says which keys may start something new in this state.
+func (s State) LiveKeys() wire.LiveKeys {
+	return wire.LiveKeys{Accord: s.Accord, Progress: &wire.Progress{Sealed: s.LastSealed()}, Withdrawn: s.KeyWithdrawn}
 }
 
-// KeyWithdrawn reports whether a node's key is such a key.
+// KeyWithdrawn reports whether the store has the withdrawal of a node's key.
 func (s State) KeyWithdrawn(n wire.Node) bool {
 	return s.HasSaved((&evidence.Withdrawal{Node: n.Name, NodeKey: n.Key}).Key())
 }
 
-// SelfWithdrawn returns the checkers and then the replicas whose newest keys are withdrawn, in the accord's order.
-func (s State) SelfWithdrawn() (nodes []wire.Node) {
-	for _, name := range slices.Concat(s.Accord.Checkers(), s.Accord.Replicas()) {
-		if n, _ := s.Accord.Directory().Node(name); s.KeyWithdrawn(n) {
+// Withdrawn returns the nodes whose newest keys are withdrawn, in the order of their names.
+func (s State) Withdrawn() (nodes []wire.Node) {
+	for w := range withdrawals.values(s) {
+		if n, _ := s.Accord.Directory().Node(w.Node); n.Key == w.NodeKey {
 			nodes = append(nodes, n)
 		}
 	}
 	return nodes
 }
 
-// CheckLeasable returns an error unless a tap's key is in force, so that it may have a [wire.Lease].
-func (s State) CheckLeasable(tap wire.Node) error {
-	listed, _ := s.Accord.Directory().Node(tap.Name)
-	retirement, retires := s.Accord.Retirement(tap.Name)
-	switch {
-	case s.KeyWithdrawn(tap):
-		return ErrWithdrawn
-	case listed.Key != tap.Key:
-		return errors.New("an amendment has replaced this key")
-	case retires && !retirement.Admitted(wire.Progress{Sealed: s.LastSealed()}):
-		return errors.New("an amendment has retired this tap")
+// TapWithdrawals returns those of the taps' newest keys. The operator signed them, so its nodes learn nothing from them. A checker's
+// would tell the operator which probes are about to stop.
+func (s State) TapWithdrawals() (all evidence.Withdrawals) {
+	for w := range withdrawals.values(s) {
+		if n, _ := s.Accord.Directory().Node(w.Node); n.Role == wire.Tap && n.Key == w.NodeKey {
+			all = append(all, *w)
+		}
 	}
-	return nil
+	return all
+}
+
+// DecidingPage is like [State.SavedPage], for a withdrawn replica. It leaves out the cases, the notes, the roster and the probes.
+func (s State) DecidingPage(after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.page(after, limit, func(e kv.Entry) bool {
+		if strings.HasPrefix(e.Key, own) || oldWatches.contains(e.Key) {
+			return false
+		}
+		switch f, _ := evidence.ParseFact(e.Value); f.(type) {
+		case *evidence.Probe, *evidence.ProbeReport, *evidence.Note, evidence.CaseFact, *evidence.RosterNotice:
+			return false
+		}
+		return true
+	})
+}
+
+// Disowned reports whether a statement's key may be in a thief's hands, because it is withdrawn or a certified amendment has
+// replaced it. A retirement says no such thing.
+func (s State) Disowned(st wire.Statement) bool { return s.disownedUnder(s.certifiedAccord(), st) }
+
+func (s State) disownedUnder(a *wire.Accord, st wire.Statement) bool {
+	return evidence.CheckSigner(wire.LiveKeys{Accord: a, Progress: new(wire.Progress), Withdrawn: s.KeyWithdrawn}, st) != nil
+}
+
+// checkCaller returns an error if the named node's key is dead, unless a fact withdraws that very key. The holder must be able to
+// send that twice, as every write is.
+func (s State) checkCaller(name string, f wire.Fact) error {
+	if w, ok := f.(*evidence.Withdrawal); ok && w.Signer == name {
+		return nil
+	}
+	n, _ := s.Accord.Directory().Node(name)
+	return s.LiveKeys().Check(n)
+}
+
+// checkPassedOn returns an error if a party's own word, which reaches the replicas under another's key, is signed with a dead one.
+func (s State) checkPassedOn(f wire.Fact) error {
+	switch f.(type) {
+	case *evidence.Reply, *evidence.Opinion:
+	case *evidence.Withdrawal:
+		if wire.SignerOf(f) != evidence.Operator { // It touches only the key that signed it.
+			return nil
+		}
+	default:
+		return nil
+	}
+	return evidence.CheckSigner(s.LiveKeys(), f)
 }
 
 // MustEnd reports whether a lane's tap has lied about it, or the key that may be writing it is withdrawn.

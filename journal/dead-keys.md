@@ -1,0 +1,44 @@
+# What may a dead key still do?
+
+## The problem
+
+An independent test found nine ways in which a replaced or withdrawn key did lasting harm. [The table of signers](signers.md) said which keys *verify*. Whether a key may *act now* was answered in seven places: a task that cut keys off once a second, a test for leases, one for standbys, two for statements, one for orders, and the retirements. Each knew some of the ways in which a key dies.
+
+## One function
+
+`wire.LiveKeys.Check` knows all three: replaced, withdrawn and retired. A key is replaced as soon as the amendment is known, whatever its epoch. Each call and each dial asks it through `Self.CheckKey`, and each new statement through `evidence.CheckSigner`. A role supplies only its knowledge of withdrawals: a replica's store, or the list that a gateway or a vault keeps.
+
+A replica asks twice. It may learn of the withdrawal while it catches up for that very call, so it asks again in the state from which it would answer.
+
+The test takes every method from the compiled `.proto` files, so a new call is covered without anybody adding it.
+
+**A wrong guess.** We took it that a withdrawn key needs no call but those for the status. But every write is sent twice, so a checker that withdraws its own key was refused its second pass, and was told that it had failed. So `Save` is open to dead keys, and takes only that one statement from them.
+
+## How the site hears of a withdrawal
+
+| Option | Why not alone |
+|---|---|
+| Taps pass it inward, like amendments | The stolen box may be the only tap. And sealed taps of the last release pass nothing |
+| In the status that gateways and vaults follow | They stay with a tap whose draws keep coming, so a thief who invents draws would keep them from every other |
+| The command tells the site | The operator's key may be kept alone, away from the site. Nodes that are down, or are restored, would never know |
+| In the office's bulletin | It needs no change in the tap, but the office could keep it back |
+| A tap's unsigned word | One stolen box could then shut out every other link |
+
+So there is one call, which returns signed withdrawals. Taps answer it from what a majority of the replicas says, and gateways and vaults from their disks. The command sends one with it. Each node asks before it first works with a tap, and then asks peers at random. The call needs no level: a node of the last release refuses it, and nothing waits for it.
+
+Only taps' withdrawals go inward. A checker's would tell the operator which of its clients is about to fall silent.
+
+**What is left.** If the only tap is stolen, and the command is run where there is no gateway's or vault's key, the site does not hear. The command says so, and prints what to run.
+
+## A withdrawn replica
+
+It is let in again while the others are no majority.
+
+| Option | Result |
+|---|---|
+| Never let it in | One withdrawal and one lost key, or two withdrawals, leave no majority to certify the amendment that mends them. Only a successor accord would help |
+| Only for an amendment that both parties have signed | Proposing and enacting one both read the ledger first, which needs that majority |
+| Only after 6 s without a majority | Built and dropped. A replica on an empty disk needs all the others to catch up, so each refill stopped the cluster for those seconds, and the key was let in all the same |
+| Only for deciding, and without the cases and the probes (chosen) | It counts as the one replica that may lie, so no promise rests on what it holds |
+
+We first also refused it the chapters of old epochs, which have their probe reports. It then could not catch up, and nothing was sealed.
