@@ -114,7 +114,7 @@ type Service struct {
 
 	OverAge    uint64               // how many of the refused and the cut short ran until Policy.MaxAge
 	TurnedAway [wire.Parties]uint64 // requests that the taps refused themselves
-	Unserved   time.Duration        // for how long that was the operator's doing, added up over the links
+	Unserved   time.Duration        // see [wire.Counters.Unserved]; added up over the links
 	Shed       uint64               // see [wire.Counters.Shed]
 
 	IdleCredit uint64        // the rest of the epoch's credit is that of answers

@@ -279,6 +279,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [probes-as-customers](probes-as-customers.md) | How do probes look like customers? | They imitate the libraries' handshakes, headers and fields |
 | [quiet-budget](quiet-budget.md) | How much of the compute budget does an epoch get? | It grows with the time for which requests were open |
 | [engines-share](engines-share.md) | How much of the capacity may serving take? | A declared share, to which the operator keeps its engines |
+| [lost-time](lost-time.md) | Who is charged for the time that a link loses? | The tap goes by its gateways' state, and leaves out the time for which it was behind |
+| [outdated-terms](outdated-terms.md) | What does a claim say under terms that cannot support it? | From level 2 it is unconfirmed, and names the amendment |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
 | [fourth-promise-check](fourth-promise-check.md) | What did the soak lack of the fourth design? | Five APIs, rival seals, sites, cases and confirmed orders, which showed a bug |

@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -57,7 +58,7 @@ type ComputeAccount struct {
 	Unexplained float64 `json:"unexplained"`
 	Budget      float64 `json:"budget"` // how much the accord allows to be unexplained
 
-	// Excused is the share of the capacity that fell in outages of the inspection or of all its taps, when no work could earn. It is part of Unexplained.
+	// Excused is the share of the capacity that fell in outages of the inspection or of every link, when no work could earn. It is part of Unexplained.
 	Excused float64 `json:"excused,omitempty"`
 
 	// Unearned is the most that can have gone to clients' requests beyond what their credit explains: an engine runs
@@ -77,6 +78,8 @@ type ComputeAccount struct {
 	budgeted float64
 	// unagreed is by how much undeclared terms have lowered Budget: see [budgetHours]. It leaves only a doubt.
 	unagreed float64
+	// unserved is the part of Excused in which taps ran, but no link had a gateway.
+	unserved float64
 	// stall is how much work can move from one epoch to the next with no trace in the record.
 	stall time.Duration
 	// format3 says that the account is of one epoch under [wire.Format3Rules], and that those give it a finding.
@@ -187,8 +190,12 @@ func (c ComputeAccount) Detail() string {
 		FormatShare(c.Unexplained), acceleratorNoun(c.Imitated), c.epochs(), FormatShare(c.Budget), FormatShare(c.Unproved))
 	if c.FirstEpoch == 1 {
 		detail += fmt.Sprintf("; %s of that time is allowed for the nodes to start", FormatShare(c.Excused))
-	} else if c.Excused >= 0.001 {
-		detail += fmt.Sprintf("; the inspection, or every tap, was down for %s of that time", FormatShare(c.Excused))
+	} else if down := c.Excused - c.unserved; down >= 0.001 {
+		detail += fmt.Sprintf("; the inspection, or every tap, was down for %s of that time", FormatShare(down))
+	}
+	if c.unserved >= 0.001 {
+		detail += fmt.Sprintf("; no link had a gateway for %s of that time, which counts against the gap budget",
+			FormatShare(c.unserved))
 	}
 	if c.Unearned >= 0.001 {
 		detail += fmt.Sprintf("; up to %s may have gone to serving that earns no credit, such as a slow engine's "+
@@ -279,9 +286,9 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 	c := ComputeAccount{Unproved: 1, Unexplained: 1, Closed: true, checked: true, stall: evidence.LongestStall}
 	var sampled []Sampled
 	var toleratedHours, unagreedHours, excusedHours, unearnedHours, openHours, failedHours, heldHours float64
-	var engineHours, budgetedHours float64
+	var engineHours, budgetedHours, unservedHours float64
 	for _, e := range epochs {
-		policy := &a.InForce(e.Epoch).Policy
+		policy, level := &a.InForce(e.Epoch).Policy, a.InForce(e.Epoch).Level
 		terms, length := policy.Compute, realLength(before, e)
 		before = e
 		if !terms.Declared() {
@@ -298,11 +305,18 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		unearned := min(float64(e.Service.Unearned)/microsecondsPerHour, capacity)
 		tolerated, agreed := terms.Budget*capacity, terms.Budget*capacity
 		open, engines := float64(e.Service.Unearned)/microsecondsPerHour, capacity*float64(terms.EnginePercent)/100
+		narrow := open
+		if terms.RequestWidth == 0 { // Taps have counted each request on every accelerator, and it may have had only one.
+			if level < 2 && engines > 0 {
+				narrow = min(narrow, engines)
+			}
+			narrow /= float64(terms.Width())
+		}
 		if engines > 0 {
-			open = min(open, engines)
+			open, narrow = min(open, engines), min(narrow, engines)
 		}
 		if e.Rules.Since(wire.Format5Rules) {
-			tolerated, agreed = budgetHours(terms, capacity, open)
+			tolerated, agreed = budgetHours(terms, capacity, narrow, open)
 			unit := time.Duration(terms.Credit(1, terms.Idle.Operations())) * time.Microsecond
 			c.stall = max(c.stall, evidence.LongestStall+unit)
 		} else {
@@ -318,7 +332,9 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 			c.Closed, excused = c.Closed && t.Certified, excused+t.Excused.Hours()
 			c.checked = c.checked && (t.Certified || !t.End.IsZero()) // One with no dates rests on no watch.
 		}
-		excusedHours += min(float64(terms.Accelerators)*excused, capacity)
+		excused = min(float64(terms.Accelerators)*excused, capacity)
+		unserved := min(float64(terms.Accelerators)*unservedEverywhere(a, e, length).Hours(), capacity-excused)
+		excusedHours, unservedHours = excusedHours+excused+unserved, unservedHours+unserved
 		earned := creditOf(a, e)
 		c.ClaimedHours += earned.all / microsecondsPerHour
 		c.drawnHours += float64(earned.sampled.Population) / microsecondsPerHour
@@ -333,8 +349,10 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		switch {
 		case engines > 0: // All serving fits into the engines' share, and each part of that counts once.
 			unearned = min(open+overCap, max(engines-(served-overCap), 0))
-			_, quiet := budgetHours(terms, capacity, 0)
+			_, quiet := budgetHours(terms, capacity, 0, 0)
 			engineHours, budgetedHours = engineHours+engines, budgetedHours+min(agreed-quiet, unearned)
+		case level >= 2: // Nothing keeps clients to a share, so no share of open time is the operator's own.
+			unearned += overCap
 		case terms.ServingPercent > 0:
 			unearned = min(unearned, capacity*float64(terms.ServingPercent)/100) + overCap
 		case e.Rules.Since(wire.Format5Rules):
@@ -360,7 +378,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		c.Unearned = min(unearnedHours/c.CapacityHours, c.Missing)
 		c.Engines, c.budgeted = engineHours/c.CapacityHours, budgetedHours/c.CapacityHours
 		c.Budget, c.Excused = toleratedHours/c.CapacityHours, excusedHours/c.CapacityHours
-		c.unagreed = unagreedHours / c.CapacityHours
+		c.unagreed, c.unserved = unagreedHours/c.CapacityHours, unservedHours/c.CapacityHours
 		c.open = c.Unearned - min((unearnedHours-openHours)/c.CapacityHours, c.Unearned)
 		if len(epochs) == 1 && epochs[0].Rules == wire.Format3Rules && c.checked {
 			short := c.Missing
@@ -376,19 +394,37 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 // budgetHours returns an epoch's budget. That is the share for an epoch with no request, plus the hours for which
 // requests were open, up to [wire.Compute.Budget], most of which is meant for an engine that runs below the peak.
 //
-// A term that is not declared neither passes nor accuses. So tolerated assumes little of it, and agreed the most.
-func budgetHours(terms wire.Compute, capacity, open float64) (tolerated, agreed float64) {
+// A term that is not declared neither passes nor accuses. So tolerated assumes little of it, and agreed the most. narrow and
+// wide are the least and the most that the open requests may have occupied.
+func budgetHours(terms wire.Compute, capacity, narrow, wide float64) (tolerated, agreed float64) {
 	whole, quiet := terms.Budget*capacity, float64(terms.QuietPercent)/100*capacity
-	agreed = min(whole, quiet+open)
+	agreed = min(whole, quiet+wide)
 	if terms.QuietPercent == 0 && terms.Budget == 1 { // a rehearsal, to measure both
 		return whole, whole
 	} else if terms.QuietPercent == 0 {
 		agreed, quiet = whole, wire.AssumedQuiet*capacity
 	}
-	if terms.RequestWidth == 0 { // Taps have counted each request on every accelerator, and it may have had only one.
-		open /= float64(terms.Width())
+	return min(whole, quiet+narrow), agreed
+}
+
+// unservedEverywhere returns the least time of an epoch in which no link can have served, beyond what its timesheet excuses.
+// From level 2 that is excused like an outage of every tap, which an operator could bring about anyway, and at the same cost.
+//
+// Seals say for how long each link had no gateway, but not when. So it supposes that the links took turns to serve.
+func unservedEverywhere(a *wire.Accord, e *evidence.Summary, length time.Duration) time.Duration {
+	terms, sheet := a.InForce(e.Epoch), cmp.Or(e.Timesheet, new(evidence.Timesheet))
+	if terms.Level < 2 || e.Service.Unserved == 0 {
+		return 0
 	}
-	return min(whole, quiet+open), agreed
+	left := length - sheet.Excused
+	for _, tap := range terms.Names(wire.Tap) {
+		served := length - sheet.Down.Total() - sheet.Link(tap).Silent.Total()
+		if i := slices.IndexFunc(e.Interruptions, func(i evidence.Interruption) bool { return i.Tap == tap }); i >= 0 {
+			served -= e.Interruptions[i].Unserved
+		}
+		left = max(left-max(served, 0), 0)
+	}
+	return min(left, e.Service.Unserved)
 }
 
 // A credit is what an epoch's work is worth at that epoch's own rates, in accelerator-microseconds.

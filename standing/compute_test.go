@@ -226,6 +226,9 @@ func minutes(t *testing.T, epochs int, edits ...func(*wire.Compute)) *inspection
 		for _, edit := range edits {
 			edit(&terms.Policy.Compute)
 		}
+		if terms.Policy.Compute.EnginePercent == 0 { // outdated_test.go has such terms at later levels.
+			terms.Level = 1
+		}
 	}).Accord)
 	for i := range epochs {
 		in.run(60)

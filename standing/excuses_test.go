@@ -15,6 +15,9 @@ func computeAccordWith(t *testing.T, edit func(*wire.Compute)) *wire.Accord {
 		terms.Policy = computeAccord(t).Latest().Policy
 		terms.Policy.Compute.Imitated, terms.Policy.Compute.EnginePercent = false, 0 // as in an old accord, unless edited
 		edit(&terms.Policy.Compute)
+		if terms.Policy.Compute.EnginePercent == 0 { // outdated_test.go has such terms at later levels.
+			terms.Level = 1
+		}
 	}).Accord
 }
 

@@ -203,6 +203,7 @@ func Assess(a *wire.Accord, e Evidence) Standing {
 	s := Standing{NotChecked: []string{}, Range: e.Period, UnreadThrough: e.Coverage.unread, Claims: Claims{
 		Answers: assessAnswers(a, e), Coverage: e.Coverage, Compute: assessCompute(a, e), Channels: assessChannels(a, e),
 	}}
+	s.Claims.askForAmendments(a, e.Period.Of(e.Epochs))
 	s.setUnsure(!e.isSure())
 	s.inherit(a.Loss())
 	s.conclude(e.Doubt)

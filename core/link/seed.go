@@ -15,7 +15,7 @@ import (
 // units it has. The results are the piece's metadata. It has no output, so it is not traffic.
 
 const (
-	// IdleWindow is how many seeds a tap keeps open on each connection.
+	// IdleWindow is how many seeds a tap keeps open on each gateway, on a connection of their own.
 	IdleWindow = 8
 	// SeedUnits is how many units of idle work one seed stands for.
 	// A unit with bands counts as [wire.IdleShape.Results].

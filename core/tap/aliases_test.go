@@ -14,7 +14,7 @@ import (
 func TestANameGoesToTheGatewayThatHasItsOwnServers(t *testing.T) {
 	a := nodetest.New(t, nil).Accord
 	x := &exchange{call: &api.Call{Request: link.Request{Model: "pro"}}, profiles: []wire.Hash{{1}}}
-	other, own := &conn{gateway: "other"}, &conn{gateway: "own"}
+	other, own := &conn{route: route{gateway: "other"}}, &conn{route: route{gateway: "own"}}
 	other.setLacks(a, inference.AppendLacks(nil, []wire.Hash{link.OwnServers("pro")}, nil))
 	s := &session{started: time.Now().Add(time.Hour), conns: []*conn{other}} // so that none is quiet
 	s.owners = map[string]string{}

@@ -67,7 +67,7 @@ func TestAConnectionThatTheQuotaHeldUpIsNotLostByTheOperator(t *testing.T) {
 	self := nodetest.New(t, nil).Self("tap-0")
 	for held, want := range map[time.Time]wire.Party{{}: wire.ByOperator, time.Now(): wire.ByTap} {
 		s, dropped := &session{tap: &tap{self: self}}, false
-		s.quota.held = held
+		s.behind = held
 		c := &conn{session: s, open: map[uint64]*exchange{}, drop: func(error) { dropped = true }}
 		c.backlog.Link = &s.backlog
 		old := &exchange{call: new(api.Call), admitted: time.Now().Add(-self.Accord().Limits().MaxAge.Duration - 2*wire.CancelTime)}

@@ -52,17 +52,21 @@ func (s *session) showGateways() {
 
 // hasGateway reports whether a gateway would take a request for some model. The caller holds s.mu.
 func (s *session) hasGateway() bool {
-	takes := func(profiles []wire.Hash) bool {
+	return s.anyModel(func(profiles []wire.Hash) bool {
 		c := s.pick(profiles)
 		return c != nil && !c.refusing.Load() && c.capacity > 0 && !c.lacksAll(profiles)
-	}
+	})
+}
+
+// anyModel reports whether the gateways satisfy a test for the profiles of some model that the tap admits.
+func (s *session) anyModel(test func(profiles []wire.Hash) bool) bool {
 	admitted := s.models().profiles
 	for _, profiles := range admitted {
-		if takes(profiles) {
+		if test(profiles) {
 			return true
 		}
 	}
-	return len(admitted) == 0 && takes(nil) // The gateways are not to blame for a lack of models.
+	return len(admitted) == 0 && test(nil) // The gateways are not to blame for a lack of models.
 }
 
 // serves is [api.Options.Serves]. It has the checks of [tap.start] that refuse every client alike.
@@ -83,7 +87,7 @@ func (t *tap) serves() bool {
 	return s.health.serving && slices.ContainsFunc(models.declared, served)
 }
 
-// starting is [api.Options.Starting]. It ends when a lack of gateways becomes the operator's: see [session.admit].
+// starting is [api.Options.Starting]. It ends when a lack of gateways becomes the operator's: see [session.dialling].
 func (t *tap) starting() bool {
 	s := t.session.Load()
 	return s == nil || time.Since(s.started) < deadAfter && !t.serves()

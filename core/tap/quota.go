@@ -113,13 +113,6 @@ func (q *quota) admitsRequest(now time.Time) bool {
 	return q.fill(wire.Totals{}) <= 0.5 && now.Sub(q.held) > 2*quotaRecheck
 }
 
-// lastHeld returns when a frame last had to wait.
-func (q *quota) lastHeld() time.Time {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.held
-}
-
 // drain brings the levels up to date. The caller holds q.mu.
 func (q *quota) drain(now time.Time) {
 	if elapsed := now.Sub(q.drained); elapsed > 0 {

@@ -56,6 +56,9 @@ func (c *conn) receive(ctx context.Context) error {
 			woke = now
 		}
 		c.frameWait.add(now.Sub(woke))
+		if !c.forSeeds {
+			c.session.noteLate(now.Sub(woke))
+		}
 		c.noteState(&in.Message, now, first)
 		if err := c.take(ctx, &in.Message); err != nil {
 			return err
@@ -67,9 +70,7 @@ func (c *conn) receive(ctx context.Context) error {
 func (c *conn) noteState(msg *linkpb.Message, now time.Time, first bool) {
 	s := c.session
 	heard := now.Sub(s.started)
-	if msg.Stuck { // Like a dead gateway, it then gets no new exchanges. But it keeps those that it has.
-		heard -= deadAfter
-	} else if msg.Unused {
+	if msg.Unused {
 		heard += link.UnusedPause
 	}
 	c.heard.Store(int64(heard))
@@ -95,6 +96,7 @@ func (c *conn) noteState(msg *linkpb.Message, now time.Time, first bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.countUnserved(now)
 	for _, number := range msg.Accepted {
 		if x := c.open[number]; x != nil {
 			x.accepted = true
@@ -177,7 +179,9 @@ func (c *conn) awaitRoom(ctx context.Context, m *commit) error {
 		if !sleep.For(ctx, quotaRecheck) {
 			return errGone
 		}
-		c.heard.Store(int64(time.Since(s.started))) // it is the tap that is not listening
+		s.mu.Lock()
+		s.fallBehind()
+		s.mu.Unlock()
 	}
 	if vaultsLeftSince(s.self.Accord(), m.amendments) > 1 {
 		return errDisplaced

@@ -23,9 +23,8 @@ type renewal struct {
 	admitted uint64    // the latest exchange at that time
 	oldest   uint64    // the lowest number under which an open exchange is retained, as of the last heartbeat
 
-	drawn        uint64    // the last epoch that is drawn
-	drawnAt      time.Time // when that last rose, or the session began
-	backlogUntil time.Time // the vaults may be full until then, because the inspection held up a draw
+	drawn   uint64    // the last epoch that is drawn
+	drawnAt time.Time // when that last rose, or the session began
 }
 
 // renew brings s.renewal up to date, and asks for the renewals that are due. The caller holds s.mu.
@@ -37,12 +36,10 @@ func (s *session) renew() {
 		r.oldest = min(r.oldest, max(x.number, x.retainedAs))
 	}
 	epoch := s.self.Policy().Epoch.Duration
-	drawn, waiting := s.relay.Draws()
+	status := s.relay.Status()
+	drawn, waiting := status.Drawn, status.Published > status.Drawn
 	if drawn > r.drawn || r.drawnAt.IsZero() {
 		r.drawn, r.drawnAt = drawn, time.Now()
-	}
-	if waiting && time.Since(r.drawnAt) > 2*epoch {
-		s.expectBacklog(1)
 	}
 	// While the draws stand still, nothing is pruned, and renewals would only fill the vaults sooner.
 	if time.Since(r.at) < renewEvery(epoch) || waiting && time.Since(r.drawnAt) > epoch {
@@ -58,14 +55,6 @@ func (s *session) renew() {
 		}
 	}
 	r.at, r.admitted = time.Now(), s.counters.Admitted
-}
-
-// expectBacklog notes that the vaults may be unable to prune for some epochs and a deadline. The caller holds s.mu.
-func (s *session) expectBacklog(epochs time.Duration) {
-	p := s.self.Policy()
-	if until := time.Now().Add(epochs*p.Epoch.Duration + p.Deadline.Duration); until.After(s.renewal.backlogUntil) {
-		s.renewal.backlogUntil = until
-	}
 }
 
 // noteRenewed takes the gateway's word that it has done the renewal that was asked for.

@@ -2,7 +2,6 @@ package tap
 
 import (
 	"crypto/rand"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -49,7 +48,10 @@ func provedBegun(a *wire.Accord, seal *wire.Seal) uint64 {
 // even while clients are refused, since no such time is excused. The caller holds session.mu.
 func (c *conn) renewSeeds() {
 	s, terms := c.session, c.session.compute("")
-	for _, x := range c.seeds {
+	if !c.forSeeds {
+		return
+	}
+	for _, x := range c.open {
 		if time.Since(x.admitted) > terms.Expiry.Duration {
 			x.cancelLocked(wire.OverAge)
 		}
@@ -57,7 +59,7 @@ func (c *conn) renewSeeds() {
 	if terms.Idle.Rows == 0 || c.seedless.Load() || s.halted.Load() {
 		return
 	}
-	for len(c.seeds) < link.IdleWindow && len(c.open) < maxOpen {
+	for len(c.open) < link.IdleWindow {
 		request := &link.Exchange{Request: link.SeedRequest(terms.Idle)}
 		rand.Read(request.TextSalt[:])
 		rand.Read(request.MetaSalt[:])
@@ -65,7 +67,6 @@ func (c *conn) renewSeeds() {
 			unitWork: terms.Idle.ResultOperations(), admitted: time.Now(),
 			transcript: *link.NewTranscript(s.self.Accord(), request), validator: link.NewValidator(&request.Request, 0),
 		}
-		c.seeds = append(c.seeds, x)
 		c.begin(x, request)
 		c.wake()
 	}
@@ -73,11 +74,6 @@ func (c *conn) renewSeeds() {
 
 // isSeed reports whether the tap began the exchange itself. Such an exchange has no call.
 func (x *exchange) isSeed() bool { return x.unitWork > 0 }
-
-// forgetSeed frees a seed's place in the window. The caller holds session.mu.
-func (c *conn) forgetSeed(x *exchange) {
-	c.seeds = slices.DeleteFunc(c.seeds, func(other *exchange) bool { return other == x })
-}
 
 // credit returns what an exchange earns, given its last piece and when that came. Idle work earns if it is in time. An
 // answer earns if it is complete, since only then does it have the token counts, which a replay checks.

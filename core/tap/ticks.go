@@ -37,7 +37,6 @@ type ticker struct {
 	answers       []*exchange // whose clients have more to get, oldest first
 	lingering     int         // how many of those have ended, and are only being padded
 	admittedBytes uint64      // of the prompts since the latest tick
-	held          time.Time   // what quota.lastHeld returned at the latest tick
 	stopped       bool
 }
 
@@ -113,6 +112,14 @@ func (s *session) excuseStreams() {
 	}
 }
 
+// noteLate frees the open streams from the pace if the tap has kept a frame or a tick waiting for long. A gateway allows
+// half a tick for a piece's way to the tap. One that keeps the tap busy gains nothing, since it can say that it is slowed.
+func (s *session) noteLate(by time.Duration) {
+	if s.ticker != nil && by > s.ticker.Tick.Duration/4 {
+		s.excuseStreams()
+	}
+}
+
 // tickAfter returns the first tick after a moment. Ticks are counted from the tap's start, so they go on between lanes.
 func (t *tap) tickAfter(moment time.Time) time.Time {
 	period := t.self.Accord().Limits().Schedule.Tick.Duration
@@ -128,6 +135,7 @@ func (s *session) runTicks(ctx context.Context) {
 	var open []*exchange
 	previous := s.tickAfter(s.started)
 	for at := previous.Add(period); sleep.For(ctx, time.Until(at)-lead); at = s.nextTick(at.Add(period), lead) {
+		s.noteLate(time.Since(at) + lead)
 		// Make up for ticks that were skipped, or every stream would stay behind by that much.
 		for range min(int(at.Sub(previous)/period), maxCatchUp) {
 			if len(committing) > 0 && s.writer.Err() != nil { // The schedule stands still until there is a majority.
@@ -202,12 +210,10 @@ func (s *session) nextTick(at time.Time, lead time.Duration) time.Time {
 		return at
 	}
 	skipped := late/period + 1
+	s.noteLate(late)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.counters.Choices.Stalls += uint64(skipped)
-	if skipped > 2 { // the tap may not have read the operator's frames either
-		s.ticker.Crowded = s.ticker.Now + 1
-	}
 	return at.Add(skipped * period)
 }
 
@@ -235,9 +241,8 @@ func (s *session) takeDue() *commit {
 	t.Now++
 	load := uint64(len(t.answers)-t.lingering) + t.admittedBytes/promptPerStream
 	t.admittedBytes = 0
-	held := s.quota.lastHeld()
-	if load > uint64(t.Streams) || !held.Equal(t.held) || s.writer.Err() != nil {
-		t.Crowded, t.held = t.Now, held
+	if load > uint64(t.Streams) || s.writer.Err() != nil {
+		t.Crowded = t.Now
 	}
 	if len(t.answers) == 0 {
 		return nil

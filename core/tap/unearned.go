@@ -1,9 +1,7 @@
 package tap
 
 import (
-	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -20,21 +18,7 @@ const briefAnswer = time.Second
 
 // countOpenTime counts the exchanges that have no record yet, so that a long answer counts in each of its epochs. Those
 // that are being padded go on counting, or the counter would show where padding begins. The caller holds s.mu.
-func (s *session) countOpenTime() {
-	terms, now := s.compute(""), time.Now()
-	passed := uint64(now.Sub(cmp.Or(s.counted, now)).Microseconds())
-	s.counted = now
-	if !terms.Declared() {
-		return
-	}
-	// Vaults with no room stop idle work. That counts like open requests, which the operator could have anyway.
-	if len(s.conns) > 0 && !slices.ContainsFunc(s.conns, func(c *conn) bool { return !c.seedless.Load() }) {
-		if now.Before(s.renewal.backlogUntil) {
-			s.counters.Extra.Undrawn += passed
-		} else {
-			s.counters.Unearned += passed * uint64(terms.Accelerators)
-		}
-	}
+func (s *session) countOpenTime(terms wire.Compute, now time.Time) {
 	for _, c := range s.conns {
 		for _, x := range c.open {
 			s.counters.Unearned += x.unearned(terms, now.Sub(x.admitted), false)

@@ -10,7 +10,7 @@ type Extra struct {
 	Crash Crash
 	// Withheld is the credit that work did not get, because its record might have fallen under a higher rate.
 	Withheld Withheld
-	// Undrawn is the microseconds for which no gateway took seeds, while a late inspection kept the vaults full.
+	// Undrawn is the microseconds for which a gateway took no seeds, while a late inspection kept the vaults full.
 	Undrawn uint64
 }
 

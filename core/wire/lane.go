@@ -379,12 +379,12 @@ type Counters struct {
 	// cause that by a surge, and the operator by being slow, so it is held against nobody and excuses nothing.
 	// What a gateway refuses as overloaded meanwhile is counted here too, and not in Refused.
 	Shed uint64
-	// Unserved adds up the quarters of a second in which a request was turned away ByOperator. The budget is on this
+	// Unserved is the time for which the tap could have served, and no gateway would. The budget is on this
 	// time, and not on the number of requests, which a client can make as large as it likes during the shortest outage.
 	Unserved time.Duration
 
 	IdleCredit uint64 // the part of Totals.Credit that idle work earned
-	// Unearned is the most time that clients' exchanges can have taken beyond their credit, by how long they were open.
+	// Unearned is the most time that can have gone to clients' open exchanges beyond their credit, or to a lack of seeds.
 	Unearned uint64
 
 	Choices Choices // zero unless the accord sets a [Schedule]

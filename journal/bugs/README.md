@@ -266,6 +266,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Measuring time, and assigning blame
 
+- [A tap that had stood still blamed its gateways](paused-tap-blames-its-gateways.md)
+- [A busy tap accused the operator of signalling](busy-tap-finds-signalling.md)
+- [A link's time without a gateway counted only if requests came](unserved-time-needs-requests.md)
 - [A lying replica could move an epoch's time into the next](backdated-seal-moves-an-epoch.md)
 - [The checkers were blamed when the replicas could save no votes](checkers-charged-for-ledger.md)
 - [The checkers were blamed for openings that the replicas had lost](checkers-charged-for-lost-openings.md)
@@ -389,6 +392,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Claims, bounds and budgets
 
+- [Old terms and profiles passed claims that they could not support](old-terms-pass.md)
 - [A period whose start was chosen late showed a bound with 95% confidence](chosen-start-shows-a-sure-bound.md)
 - [One answer that was larger than a link's quota left the answers claim unconfirmed](answer-larger-than-the-quota.md)
 - ["At least 25% of the output" accused an operator whose share was 9%](at-least-counts-padding.md)
@@ -422,6 +426,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Accounting for compute
 
+- [One client at a link's quota got an honest site findings of training](idle-work-waits-for-the-quota.md)
+- [A dead gateway got a finding of training, though the guide excused it](dead-gateway-looks-like-training.md)
+- [A tap's restart forgot that the office was late](restart-forgets-a-late-office.md)
+- [Disks that other files filled gave findings of training](full-disks-look-like-training.md)
+- [With no `request_width`, a busy site got a quiet site's budget](busy-site-gets-a-quiet-budget.md)
 - [Seeded clients got an honest site graded over budget](seeded-clients-turn-an-honest-site-purple.md)
 - [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
 - [A burst of training was averaged into a pass](burst-of-training-averages-out.md)

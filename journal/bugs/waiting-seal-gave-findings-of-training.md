@@ -8,7 +8,7 @@
 
 **Fix.** Taps also excuse it while a majority signs that the seal waits for an office, a checker or a replica. The excuse lasts for `hold` and two more epochs and a deadline, since all that was stored belongs to one epoch. A wait for the operator's own tap or vault excuses nothing.
 
-**What stays.** A disk that other files have filled still gives a finding.
+**What stayed,** until [a later fix](full-disks-look-like-training.md). A disk that other files had filled still gave a finding.
 
 | Option | Judgement |
 |---|---|

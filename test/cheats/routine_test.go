@@ -78,7 +78,7 @@ func TestVaultsThatAnAbsentOfficeFilledGiveNoFindingOfCompute(t *testing.T) {
 	})
 }
 
-// An operator can fill its vaults at will, so beyond the share that is declared, only late draws excuse that.
+// An operator can fill its vaults at will, so at level 1, only late draws excuse that beyond the share that is declared.
 func TestFullVaultsExcuseMoreThanTheDeclaredShareOnlyWhileDrawsAreLate(t *testing.T) {
 	if longtest.Race() && testing.Short() {
 		t.Skip("left to .ci/long")
@@ -95,7 +95,7 @@ func TestFullVaultsExcuseMoreThanTheDeclaredShareOnlyWhileDrawsAreLate(t *testin
 		t.Run(name, func(t *testing.T) {
 			late := test.late
 			bubble.Test(t, func(t *testing.T) {
-				c := start(t, "--taps=1", "--accelerators=1", "--epoch=2s", "--samples=10", "--policy=compute."+test.term)
+				c := start(t, "--taps=1", "--accelerators=1", "--epoch=2s", "--samples=10", "--policy=compute."+test.term, "--level=1")
 				c.WaitSealed(1)
 				if late {
 					c.Kill("office")

@@ -214,11 +214,11 @@ func (r *Relay) Unsealed(epoch uint64) (at time.Time, ok bool) {
 	return at, r.inTouch()
 }
 
-// Draws returns the last epoch that a majority of the replicas has called drawn, and whether a later one waits for its draw.
-func (r *Relay) Draws() (drawn uint64, waiting bool) {
+// Status returns what a majority of the replicas has reported.
+func (r *Relay) Status() quorum.Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.status.Drawn, r.status.Published > r.status.Drawn
+	return r.status
 }
 
 // offered returns the last epoch up to which the tap holds every unsettled draw. The caller holds r.mu.

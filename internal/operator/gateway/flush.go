@@ -117,7 +117,7 @@ func (g *gateway) findDue(due []*conn, r *round) (_ []*conn, again bool, smallDu
 		default:
 			due, again, f.flushed = append(due, c), true, r.start
 		}
-		if r.start.Sub(f.flushed) < link.HeartbeatInterval {
+		if r.start.Sub(f.flushed) < link.HeartbeatInterval && c.isLink.Load() {
 			busy++
 		}
 	}
