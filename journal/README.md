@@ -65,6 +65,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [responses](responses.md) | How can the Responses API work if nothing is stored? | As a translation; and for a library that sends back only ids, the ids carry the text |
 | [leases](leases.md) | How does a client learn that a tap's key is no longer in force? | Replicas date the key every minute, in a header, and clients refuse an answer whose dates are an hour old |
 | [dead-keys](dead-keys.md) | What may a replaced, withdrawn or retired key still do? | Nothing new. One function decides, in the call itself, on every role |
+| [limits-of-keys](limits-of-keys.md) | Which other limits of keys and privacy can be removed? | A test now refuses pending terms. Four others stay |
 | [signers](signers.md) | Who signs each statement, and which terms does a piece of code mean? | One table of roles and keys; and terms that are asked for by epoch, or as the directory |
 | [raw-receipts](raw-receipts.md) | How can a client check a receipt and know no API? | A second tree, over the bytes that are sent, whose hash is the record's nonce |
 | [append-proofs](append-proofs.md) | How are proofs saved while a program appends to the file? | In a second file |

@@ -42,3 +42,28 @@ It is let in again while the others are no majority.
 | Only for deciding, and without the cases and the probes (chosen) | It counts as the one replica that may lie, so no promise rests on what it holds |
 
 We first also refused it the chapters of old epochs, which have their probe reports. It then could not catch up, and nothing was sealed.
+
+## Records of a withdrawn key
+
+A miss must not convict if the key was withdrawn before the seal, and must if that came after the draw. So everybody must agree, for ever, on which came first. A withdrawal has no date, and each replica saves facts in its own order.
+
+| Option | Why not |
+|---|---|
+| Leave such a lane out of the draw | A cheat could then erase its mismatches, and the clients' receipts would be of records that nobody audits |
+| An epoch in the withdrawal | The operator signs it, and could date it back |
+| A mark in the seal's entry | It changes the root, which taps and clients compute. That takes a visit to every sealed box |
+| A second kind of lapse | Each replica would go by its own order of saving, which a refill does not keep |
+| A mark in the replicas' reports (chosen) | They are signed before the seal, travel in every bundle, and are no part of the root. Two are needed, so that one liar can excuse nothing |
+
+The vote is the existing `not-replayable`, so every reader already counts it rightly. Replicas take that vote on a missed reveal without the usual wait, once the ledger has any withdrawal. Two checkers must still agree.
+
+## Lanes that were never opened
+
+This is open. A gateway takes any lane that a tap names, and vaults prune a lane only once a seal has it. So what a thief stores before the withdrawal can stay for ever. None of these was built.
+
+| Option | Why not yet |
+|---|---|
+| The tap shows the gateway its lane's vouchers | It is the right fix, and small. But a gateway can demand them only at a new tap level, since a thief would pass for an old tap |
+| Vaults prune a lane that no seal has named for some epochs | A vault applies seals as they are settled, which can be a day late, and cannot tell whether one was made before or after a write. A wrong guess prunes true answers, and convicts the operator |
+| Vaults prune the lanes above the one that the tap now names | The tap may reach that number later, so it must be a single deletion, and not a watermark. The store has no such operation |
+| Gateways refuse a number that is far ahead | A crash loop may rightly open hundreds between two seals, and a thief needs only to stay within that |

@@ -24,6 +24,9 @@ type HeldLane struct {
 	Lane   LaneID
 	Size   uint64
 	Fenced bool // the replica will never acknowledge another of the tap's records in this lane
+
+	// Disowned says that the operator had withdrawn the key that claimed the lane. Reports have it from level 2.
+	Disowned bool
 }
 
 // A HeadReport is one replica's statement of the lanes that it holds and of how long the open epoch has
@@ -37,9 +40,15 @@ type HeadReport struct {
 	Signed
 }
 
-func (*HeadReport) Kind() string             { return "head-report" }
-func (r *HeadReport) KeyEpoch() uint64       { return r.Epoch }
-func (r *HeadReport) Verify(a *Accord) error { return a.CheckSigned(r) }
+func (*HeadReport) Kind() string       { return "head-report" }
+func (r *HeadReport) KeyEpoch() uint64 { return r.Epoch }
+
+func (r *HeadReport) Verify(a *Accord) error {
+	if a.InForce(r.Epoch).Level < 2 && slices.ContainsFunc(r.Lanes, func(l HeldLane) bool { return l.Disowned }) {
+		return errors.New("a report may disown a lane only from level 2")
+	}
+	return a.CheckSigned(r)
+}
 
 func (r *HeadReport) Body(c *canon.Coder) {
 	c.U64(&r.Epoch)
@@ -49,7 +58,18 @@ func (r *HeadReport) Body(c *canon.Coder) {
 	canon.List(c, &r.Lanes, func(l *HeldLane, c *canon.Coder) {
 		l.Lane.Code(c)
 		c.U64(&l.Size)
-		c.Bool(&l.Fenced)
+		const fenced, disowned uint8 = 1, 2
+		var flags uint8
+		if l.Fenced {
+			flags |= fenced
+		}
+		if l.Disowned {
+			flags |= disowned
+		}
+		canon.Enum(c, &flags, fenced|disowned)
+		if c.Reading() {
+			l.Fenced, l.Disowned = flags&fenced != 0, flags&disowned != 0
+		}
 	})
 	for i := 1; i < len(r.Lanes); i++ {
 		c.Require(r.Lanes[i-1].Lane.Compare(r.Lanes[i].Lane) < 0, "a report's lanes are out of order")

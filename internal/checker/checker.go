@@ -302,7 +302,11 @@ func (c *checker) challenge(ctx context.Context, epochs *epochCache, reveal *wir
 // vote decides a challenge and casts its vote, or sets it aside if its replay failed or its opening is missing.
 func (c *checker) vote(ctx context.Context, ch challenge) {
 	if ch.reveal.Missed() {
-		c.cast(ctx, ch.reveal, decision{reason: evidence.DeadlinePassed})
+		if reason, ok := retry(ctx, c, func() (evidence.Reason, error) { return c.judgeMiss(ctx, ch) }); ok {
+			c.cast(ctx, ch.reveal, decision{reason: reason})
+		} else {
+			c.queue.Done(ch.reveal.Epoch, ch.reveal.Index, ch.reveal.Blob)
+		}
 		return
 	}
 	if c.Skip != nil && c.Skip(ch.reveal.Epoch, ch.reveal.Index) {

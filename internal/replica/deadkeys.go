@@ -28,6 +28,14 @@ func (h *health) cutsOff(n wire.Node) bool {
 	return needed == nil || !slices.Contains(*needed, n.Key)
 }
 
+// signReport is the hook by which the lane store signs its report.
+func (b *base) signReport(st wire.Statement) {
+	if report, ok := st.(*wire.HeadReport); ok {
+		b.local().MarkDisowned(report)
+	}
+	b.sign(st)
+}
+
 // checkCaller is the second check.
 func checkCaller(ctx context.Context, state rules.State) error {
 	if err := state.LiveKeys().Check(rpc.Caller(ctx)); err != nil {

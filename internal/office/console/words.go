@@ -121,7 +121,7 @@ var reasons = map[string]string{
 	"deadline-passed":     "Before the deadline, the operator showed nothing that matched what it had served.",
 	"bad-opening":         "A tap passed on something that is not what was served, so it may have been tampered with.",
 	"work-differs":        "The operator claimed idle work that it had not done: the drawn unit has another result.",
-	"not-replayable":      "The operator showed the answer, but the checkers could not compute it again.",
+	"not-replayable":      "The checkers could not compute the answer again, or it was recorded under a tap's key that the operator had withdrawn.",
 }
 
 type integer interface{ int | uint32 | uint64 }

@@ -80,7 +80,15 @@ func (d *Idler) Fails() bool {
 	return d.needed() && (len(d.workers) == 0 || d.failing() > 0)
 }
 
-func (d *Idler) needed() bool { return d.self.Accord().Latest().Policy.Compute.Declared() }
+// needed reports whether the terms account for compute, now or after an amendment that is pending.
+func (d *Idler) needed() bool {
+	for terms := range d.self.Accord().Since(d.self.Epoch()) {
+		if terms.Own().Policy.Compute.Declared() {
+			return true
+		}
+	}
+	return false
+}
 
 func (d *Idler) failing() (n int) {
 	for _, w := range d.workers {

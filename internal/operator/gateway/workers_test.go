@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // A served worker is an echo behind a server, which answers nothing while frozen is set.
@@ -58,4 +60,18 @@ func TestAFrozenWorkerFailsAndABusyOneDoesNot(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAMissingWorkerIsNamedUntilComputeIsNoLongerAccountedFor(t *testing.T) {
+	c := nodetest.New(t, nil, func(agreed *wire.Terms) { agreed.Policy.Compute = terms })
+	d := &Idler{self: c.Self("gateway-0")}
+	amended := c.Amend(func(agreed *wire.Terms) { agreed.Policy.Compute = wire.Compute{} })
+	d.self.SetAccord(amended)
+	if !d.Fails() {
+		t.Error("it is not named while the amendment is pending")
+	}
+	d.self.SetSealed(amended.LastAmendment().From)
+	if d.Fails() {
+		t.Error("it is still named afterwards")
+	}
 }

@@ -49,7 +49,7 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		signer, err = f.Signer, s.admitLane(f)
 	case *evidence.Vote:
 		signer, err = f.Signer, s.CheckUnderReview(f.Epoch)
-		if gaveUp(*f) && !evidence.MayGiveUp(s.Accord, f.Epoch, s.LastSealed()) {
+		if gaveUp(*f) && !evidence.MayGiveUp(s.Accord, f.Epoch, s.LastSealed()) && !s.mayBeDisowned(f) {
 			err = cmp.Or(err, fmt.Errorf("%w: checkers may not give up on epoch %d", ErrNotYet, f.Epoch))
 		}
 	case *wire.Order:

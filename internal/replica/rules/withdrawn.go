@@ -90,6 +90,25 @@ func (s State) checkPassedOn(f wire.Fact) error {
 	return evidence.CheckSigner(s.LiveKeys(), f)
 }
 
+// MarkDisowned marks, in this replica's report, each lane that was claimed with a key which is now withdrawn: see [evidence.Disowned].
+func (s State) MarkDisowned(report *wire.HeadReport) {
+	if s.Accord.InForce(report.Epoch).Level < 2 {
+		return
+	}
+	for i, l := range report.Lanes {
+		for w := range withdrawals.under(l.Lane.Tap).values(s) {
+			if claim := s.LaneClaim(l.Lane); claim != nil && w.Covers(s.Accord, claim) {
+				report.Lanes[i].Disowned = true
+			}
+		}
+	}
+}
+
+// mayBeDisowned reports whether a vote is on a missed reveal, which checkers need not wait to give up if its lane is disowned.
+func (s State) mayBeDisowned(v *evidence.Vote) bool {
+	return v.Blob == wire.Hash{} && s.Accord.InForce(v.Epoch).Level >= 2 && withdrawals.any(s)
+}
+
 // MustEnd reports whether a lane's tap has lied about it, or the key that may be writing it is withdrawn.
 func (s State) MustEnd(id wire.LaneID) bool {
 	tap, _ := s.Accord.Directory().StayingNode(id.Tap)

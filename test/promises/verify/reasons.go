@@ -22,7 +22,9 @@ func (a *Accord) reasons(r *reader, s *Seal) {
 		lengths, times = append(lengths, r.u64()), append(times, r.u64())
 		r.each(func() {
 			lane := r.lane()
-			lanes[lane] = held{r.u64(), r.bool()}
+			size, flags := r.u64(), r.u8()
+			r.require(flags <= 3, "a reported lane has an unknown flag")
+			lanes[lane] = held{size, flags&1 != 0}
 			r.require(lanes[lane].size == 0 || lane.Number <= latest(s.Latest)[lane.Tap], "a reported lane is left out")
 			if lanes[lane].size > 0 {
 				s.reported = append(s.reported, lane)
