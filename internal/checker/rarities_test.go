@@ -234,3 +234,22 @@ func TestAProxysOwnPagesAtOtherPathsAreHarmless(t *testing.T) {
 		}
 	}
 }
+
+func TestAListOfModelsThatOnlyOtherClientsCanReadIsOdd(t *testing.T) {
+	const list = `{"object":"list","data":[{"id":"nano"},{"id":"big"}],"has_more":false}`
+	a := newBench(t).Accord
+	for _, c := range []struct {
+		status int
+		body   string
+		want   sighting
+	}{
+		{200, list, dark}, {200, "<html>Welcome</html>", dark}, {401, "Who are you?", dark}, {302, "", odd},
+		{200, "\ufeff" + list, odd}, {200, strings.Replace(list, "false", "true", 1), odd},
+		{200, strings.Replace(list, `"list"`, "NaN", 1), odd}, {200, strings.Replace(list, "big", `\ud800`, 1), odd},
+	} {
+		x := probeResult{response: []byte(c.body), status: c.status, elsewhere: true, isList: true}
+		if got, _ := x.examine(a, "tap-0"); got != c.want {
+			t.Errorf("%d %q counts as %q", c.status, c.body, got)
+		}
+	}
+}

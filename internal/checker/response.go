@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
@@ -46,7 +47,9 @@ func (s sighting) mayBeUnrecorded() bool { return s == unreceipted || s == odd |
 // examine classifies the result. If the response has a valid receipt from any tap, examine also
 // returns the receipt's release, which is the part that the tap signed.
 func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Release) {
-	if x.elsewhere && len(x.request) == 0 { // It asked only for the list of models.
+	if x.isList && !x.reachedTap(a) && x.mayHideModels() {
+		return odd, nil
+	} else if x.isList {
 		return dark, nil
 	}
 	outputs, ended, streamed := readLeniently(x.response)
@@ -84,7 +87,25 @@ func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Releas
 // mayBeOfAnotherAPI reports whether the response from a path that no tap serves may be some other kind of model's output, such as speech
 // or a picture. A proxy may have web pages and redirects of its own there.
 func (x probeResult) mayBeOfAnotherAPI() bool {
-	return x.status/100 == 2 && !bytes.HasPrefix(bytes.TrimSpace(x.response), []byte("<"))
+	return x.status/100 == 2 && !x.isWebPage()
+}
+
+func (x probeResult) isWebPage() bool {
+	return bytes.HasPrefix(bytes.TrimSpace(x.response), []byte("<"))
+}
+
+// mayHideModels reports whether a list of models may give some client a name that [listedModels] does not find in it. A tap's
+// list is plain JSON, in one page.
+func (x probeResult) mayHideModels() bool {
+	if x.status/100 == 3 || x.garbled() {
+		return true
+	} else if x.status/100 != 2 || x.err != nil || x.isWebPage() {
+		return false
+	}
+	list := decodeObject(x.response)
+	_, hasData := list["data"].([]any)
+	isMangled := func(name string) bool { return strings.ContainsRune(name, utf8.RuneError) }
+	return !hasData || list["has_more"] != nil && list["has_more"] != false || slices.ContainsFunc(listedModels(x.response), isMangled)
 }
 
 // streams reports whether the request asks for a stream.

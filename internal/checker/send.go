@@ -62,7 +62,8 @@ type probeResult struct {
 	connected         bool             // something took the connection
 	begun             bool             // the link sent something
 	header            http.Header      // of the response
-	stray, elsewhere  bool             // see [probeTemplate]
+	stray             bool             // see stray.go
+	elsewhere, isList bool             // no tap serves a model at its path; that is the path of the list of models
 	keptAlive         bool             // keep-alives came before the response, which does not have them
 	firstBytes        time.Time        // when the body began
 	signed            *wire.Connection // the response's statement about this very connection, unverified; or nil
@@ -163,7 +164,7 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 		}
 	}()
 
-	x.request, x.stray, x.elsewhere = d.Body, d.stray, d.dialect() == nil
+	x.request, x.stray, x.elsewhere, x.isList = d.Body, d.stray, d.dialect() == nil, d.get && d.Path == modelsPath
 	r, err := d.request(ctx, link)
 	if err != nil {
 		x.err = err

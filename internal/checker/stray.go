@@ -28,8 +28,7 @@ const (
 	probesPerStray = 5
 
 	modelsPath  = "/v1/models"
-	listedTried = 4   // the most names that are asked for after one look at the list
-	longestName = 256 // bytes
+	listedTried = 4 // the most names that are asked for after one look at the list
 )
 
 // stray sends one stray to a link, or a few that follow from its list of models.
@@ -80,7 +79,7 @@ func listedModels(response []byte) (names []string) {
 	items, _ := decodeObject(response)["data"].([]any)
 	for _, item := range items {
 		model, _ := item.(map[string]any)
-		if name, _ := model["id"].(string); name != "" && len(name) <= longestName {
+		if name, _ := model["id"].(string); name != "" {
 			names = append(names, name)
 		}
 	}
