@@ -61,3 +61,18 @@ The soak compared each opening's text with what a client got. It now hashes the 
 
 A checker must be able to compare its replay with the hash, so it can compare a guess too. A count takes some thousands of guesses, and a score of half precision 65,536. Each further score multiplies that, and a vector is out of reach.
 For scores the trace also needs an engine's answer to two salted inputs. Only an opening in two steps would stop the guess, at the price of a further round in every audit. The other two checkers' replays still decide.
+
+### A second attempt
+
+While the operator is honest, a right guess *is* the answer. So a tag can tell a guess from a replay only if it hashes something that the engine says and the answer lacks, or if the checker must speak before it can test a guess.
+
+| Attempt | Result |
+|---|---|
+| Hash a count's token ids, which vLLM gives for nothing | Built. The guess no longer gives the trace. But an honest checker behind a proxy that drops the ids gets another trace, and is named as lazy (`TestACountIsReplayedThoughAProxyDropsItsTokens`). A false finding is worse, so it was undone |
+| For scores, hash the engine's answer to the real input with a salt added | On paper. The cheat must then do one replay's work in place of two, and still need not do the true one |
+| Replicas hold the answer's hash back until a checker has voted on its own replay | On paper. It works, with no further round. But the tap must encrypt each opening in two parts, so every sealed box needs a visit first. It is the next step if the taps' level rises |
+
+`TestACheckerThatGuessesACountCannotTagItsVote` shows the guess.
+
+**An answer of one token has the opposite fault, and no trace mends both.** Its text can be guessed, so its tags must rest on bits of the engine's state that the metadata lacks. A checker with slightly wrong weights has other such bits, and so has one that guessed. Their votes are alike, so either both are named or neither is.
+A longer hash in the metadata would make the first rarer. But the metadata is part of each profile's known answers, so every model would have to be declared again. We did not try that.

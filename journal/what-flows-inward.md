@@ -37,10 +37,16 @@ The chosen one has a cost that the old one lacked on a site with no proxy: whoev
 
 One bit for all three would rise when the last old checker went away, and a replica that remembered them would forget at its restart. So checkers are always called ready. The operator's `propose` was only advice, and the office's `enact` asks each checker itself.
 
+## The node that is awaited
+
+After most replicas have restarted, they wait for every office and checker, and the operator must know whom to call. It is now told the office for any of them, and the office sees the true name. That costs one more call while the links are down.
+The operator still sees that somebody is awaited. If it can see that the office is up, it knows the rest.
+
 ## What is left
 
 - With two checkers, a verdict waits for the slower of them, and with three for the middle one. A much slower checker so shows when another is away.
 - While a checker is away, replicas hold openings for the grace. If they are nearly full, taps then refuse large requests sooner.
-- Checkers probe eight times as fast during a gap, after their start, and while a quota crowds them out. A front sees which keys do that. The speed is what tests a short gap at all.
+- Checkers probe eight times as fast during a gap, after their start, and while a quota crowds them out. A front sees which keys do that, and the operator can cause a gap at will. This is a known issue.
+  The speed is what tests a short gap at all: at the usual rate, a gap of a minute meets three probes. To send the extra ones under made-up keys would hide the file's keys, but a bypass that wants a valid key would refuse them, and they would pass for evidence that the link was dark. A second set of real keys, for gaps only, would be found in the first gap.
 - The request log's `client` stage is above 0 only for a slow reader, and probes read at once. [It rules out some keys](request-log.md#what-the-tap-tells), and shows none.
 - A dossier has the probes' counts, since coverage cannot be verified without them.

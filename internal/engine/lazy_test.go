@@ -15,6 +15,8 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
+	"github.com/tapseal/tapseal/test/support/knownbug"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // tracedTask is what a replay of a task gives.
@@ -262,4 +264,25 @@ func TestTwoLlamaServersAgreeOnTheTracesOfNumbers(t *testing.T) {
 	if a.Usage != b.Usage || a.trace == b.trace {
 		t.Errorf("counts of %v and %v do not show their tokens", a.Usage, b.Usage)
 	}
+}
+
+// A checker tries one count after another against the opening's hash, and asks no engine.
+func TestACheckerThatGuessesACountCannotTagItsVote(t *testing.T) {
+	a, m := nodetest.New(t, nil).Accord, describe(t, oddRouter(t, true))
+	x := link.Exchange{Request: link.Request{MaxTokens: taskRoom, Prompt: (&link.Task{Kind: link.Count}).Prompt([]byte("{" + probeChat))}}
+	engine := counting(t, `{"count":3,"tokens":[7,8,9]}`)
+	served := replayCount(t, engine, m)
+	job := &inference.Job{Exchange: x, Metadata: served.Metadata, Finish: served.Finish, Extents: []link.Extent{served.Extent()}}
+	committed, trace, err := job.Run(t.Context(), a, engine.Replayer(m))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	for guess := 1; guess < 10; guess++ {
+		hashes, guessed, err := job.Run(t.Context(), a, counting(t, fmt.Sprintf(`{"count":%d}`, guess)).Replayer(m))
+		if err == nil && slices.Equal(hashes, committed) && guessed == trace {
+			broken = fmt.Errorf("the guess %d gives the trace", guess)
+		}
+	}
+	knownbug.Shows(t, broken, "the guess 3 gives the trace")
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/core/openai"
@@ -23,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/reports"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -34,7 +37,7 @@ func TestRunsThatDifferOnlyInTheirProbesLookTheSameToTheOperator(t *testing.T) {
 	run := func(t *testing.T, change func(*testing.T, *bubble.Cluster)) (views []string, questions int64) {
 		bubble.Test(t, func(t *testing.T) {
 			// At level 1 there is a next level, of which the taps tell.
-			c := bubble.New(t, "--https", "--level=1", "--vaults=3", "--epoch=10s", "--samples=2", "--policy=probe=2s", "--pace=500")
+			c := bubble.New(t, "--https", "--level=1", "--taps=1", "--vaults=3", "--epoch=10s", "--samples=2", "--policy=probe=2s", "--pace=500")
 			asked := countQuestions(c)
 			c.Restart(c.Names()...)
 			c.WaitReady(c.Names()...)
@@ -73,18 +76,26 @@ func TestRunsThatDifferOnlyInTheirProbesLookTheSameToTheOperator(t *testing.T) {
 					t.Errorf("the operator sees\n%s\nand not\n%s", views[i], usual[i])
 				}
 			}
-			if questions != usualQuestions && name != "a checker is away" || questions == 0 { // The tap's wire does show that.
-				t.Errorf("checkers ask the tap %d questions, and not %d", questions, usualQuestions)
+			var differs error
+			if questions != usualQuestions || questions == 0 {
+				differs = fmt.Errorf("checkers ask the tap %d questions, and not %d", questions, usualQuestions)
+			}
+			if name == "a checker is away" {
+				knownbug.Shows(t, differs, "64 questions, and not 96")
+			} else if differs != nil {
+				t.Error(differs)
 			}
 		})
 	}
 }
 
-// countQuestions counts what checkers ask tap-0, once they have been started.
+var isAboutAKey = regexp.MustCompile(`^(proxy|certificate) `)
+
+// countQuestions counts what checkers ask taps about their keys, once they have been started.
 func countQuestions(c *bubble.Cluster) *atomic.Int64 {
 	asked := new(atomic.Int64)
 	count := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, o ...grpc.CallOption) error {
-		if strings.Contains(method, "Health") && strings.HasSuffix(conn.Target(), c.Node("tap-0").Addr) || strings.HasSuffix(conn.Target(), "tap-0") {
+		if question, ok := request.(*healthpb.HealthCheckRequest); ok && isAboutAKey.MatchString(question.Service) {
 			asked.Add(1)
 		}
 		return call(ctx, method, request, reply, conn, o...)
@@ -128,6 +139,24 @@ func hasInterimReceipts(t *testing.T, c *bubble.Cluster) bool {
 	}
 	defer response.Body.Close()
 	return strings.Contains(peek(&http.Request{Body: response.Body}), openai.InterimComment)
+}
+
+// The operator stops its tap, and looks at which customers then come more often.
+func TestProbesComeNoFasterDuringAGap(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=10s", "--samples=2", "--policy=probe=1s")
+		c.WaitSealed(1)
+		var requests atomic.Int64
+		serveAround(t, c, 20*time.Second, func(w http.ResponseWriter, _ *http.Request) {
+			requests.Add(1)
+			w.WriteHeader(http.StatusBadRequest) // No library tries again after that.
+		})
+		var broken error
+		if usual := int64(20 * wire.Checkers); requests.Load() > 3*usual {
+			broken = fmt.Errorf("probes came faster: %d, where %d are usual", requests.Load(), usual)
+		}
+		knownbug.Shows(t, broken, "probes came faster")
+	})
 }
 
 // Whoever adds to what a tap tells the operator must say why it shows nothing of the probes.

@@ -160,8 +160,14 @@ func TestTheOperatorIsNotToldToCallAboutACheckerThatIsBack(t *testing.T) {
 		c.Kill("replica", "office", "checker")
 		c.Restart("replica", "office", "checker-0", "checker-1")
 		time.Sleep(settled)
-		if got := calls(t, c); got["ledger"] != health.WhomToCall(c.Accord(), health.Line{Name: "checker-2", State: health.Down}) {
+		if got := calls(t, c); got["ledger"] != health.WhomToCall(c.Accord(), health.Line{Name: "office-0", State: health.Down}) {
 			t.Errorf("while checker-2 is absent, the operator is told to call %v", got)
+		}
+		if page := must(c.Monitor("gateway-0", "/metrics")); !strings.Contains(page, "tapseal_site_awaited{") || strings.Contains(page, "checker-2") {
+			t.Error("the operator's metrics show no wait, or show that a checker is away")
+		}
+		if ledger := c.Status()[0]; !strings.Contains(ledger.Detail, "checker-2") {
+			t.Errorf("the office is not told whom to call: %+v", ledger)
 		}
 		c.Restart("checker-2")
 		time.Sleep(settled)

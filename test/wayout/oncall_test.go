@@ -302,7 +302,7 @@ func TestEachFaultAlertsTheOperatorWithinTwoMinutes(t *testing.T) {
 			o.Kill(slices.Concat(replicas, parties, []string{"checker-2"})...)
 			o.Restart(slices.Concat(replicas, parties)...)
 			return func() { o.Restart("checker-2") }
-		}, []firing{{"TapsealSealWaits", "checker-2"}}, "status", "Call Laboratory 2 about ledger"},
+		}, []firing{{"TapsealSealWaits", "office-0"}}, "status", "Call Example Inspectorate about ledger"},
 
 		{"engines queue for 40 s", func() func() {
 			o.restartGateways("--stand-in-read-time=40s")

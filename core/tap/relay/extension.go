@@ -30,6 +30,7 @@ func (r *Relay) extends(a reply) bool {
 
 // Extended reports whether a majority of the replicas has just signed that the next seal is waiting for absent nodes.
 // It also returns those that two of them name, in order, since one of the two is honest.
+// They are for the operator, which must not learn that a checker is away, so an office stands for any checker.
 func (r *Relay) Extended() (awaited []string, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -46,6 +47,12 @@ func (r *Relay) Extended() (awaited []string, ok bool) {
 				awaited = append(awaited, name)
 			}
 			namedBy[name] = replica
+		}
+	}
+	directory := r.self.Accord().Directory()
+	for i, name := range awaited {
+		if n, _ := directory.Node(name); n.Role == wire.Checker {
+			awaited[i] = directory.StayingNames(wire.Office)[0]
 		}
 	}
 	slices.Sort(awaited)

@@ -43,7 +43,7 @@ func TestOnlyAMajoritysFreshSignedWordExtendsAnEpoch(t *testing.T) {
 			}
 			tap.learn(replica, said)
 		}
-		if awaited, ok := tap.Extended(); ok != test.extended || ok && !slices.Equal(awaited, []string{"checker-2"}) {
+		if awaited, ok := tap.Extended(); ok != test.extended || ok && !slices.Equal(awaited, []string{"office-0"}) {
 			t.Errorf("%s: extended is %v, for %v", name, ok, awaited)
 		}
 	}
