@@ -42,11 +42,23 @@ One bit for all three would rise when the last old checker went away, and a repl
 After most replicas have restarted, they wait for every office and checker, and the operator must know whom to call. It is now told the office for any of them, and the office sees the true name. That costs one more call while the links are down.
 The operator still sees that somebody is awaited. If it can see that the office is up, it knows the rest.
 
+## The probes' rate
+
+Checkers probed eight times as fast during a gap, after their start, and while a quota crowded them out, and twice as fast after a failure. The operator can cause most of those at will, and a front then sees which keys speed up.
+
+| Option | Why not, or why |
+|---|---|
+| Send the extra probes under made-up keys | They still show the address. And a bypass that wants a valid key would refuse them, which would pass for evidence that the link was dark |
+| A second set of real keys, for gaps only | The first gap would show them |
+| Always probe at the fast rate | Eight times the probes, on every site |
+| **A checker with a `--probes` file has one rate** | Chosen. One without a file has no secret, and is as it was |
+
+By the odds, at the default `probe` of a minute: a gap of a minute meets 3 probes and not 24, and none one time in 20. But a bypass in a gap is bounded by the gap's budget, and one that knows the keys is not bounded at all.
+A link that has been failing takes five minutes to recover, and not 40 s. A link that admits one request in a hundred leaves about one hour in 15 unconfirmed by itself, though not a longer period. A shorter `probe` buys all three back.
+
 ## What is left
 
 - With two checkers, a verdict waits for the slower of them, and with three for the middle one. A much slower checker so shows when another is away.
 - While a checker is away, replicas hold openings for the grace. If they are nearly full, taps then refuse large requests sooner.
-- Checkers probe eight times as fast during a gap, after their start, and while a quota crowds them out. A front sees which keys do that, and the operator can cause a gap at will. This is a known issue.
-  The speed is what tests a short gap at all: at the usual rate, a gap of a minute meets three probes. To send the extra ones under made-up keys would hide the file's keys, but a bypass that wants a valid key would refuse them, and they would pass for evidence that the link was dark. A second set of real keys, for gaps only, would be found in the first gap.
 - The request log's `client` stage is above 0 only for a slow reader, and probes read at once. [It rules out some keys](request-log.md#what-the-tap-tells), and shows none.
 - A dossier has the probes' counts, since coverage cannot be verified without them.

@@ -17,7 +17,8 @@ import (
 // checkers to prove a bypass, so a link counts as probed only while at least two of them get receipts
 // from it.
 
-// ProbeSpeedup is how many times more often a checker probes a link while its tap is not recording.
+// ProbeSpeedup is how many times more often a checker probes a link while its tap is not recording, unless it has
+// secret requests, which that would give away.
 const ProbeSpeedup = 8
 
 // countProbes fills in each link's counts of probes and receipts, from the period's reports.

@@ -136,11 +136,21 @@ func (p *prober) run(ctx context.Context) {
 			continue
 		}
 		link := links[rand.N(len(links))]
-		if !p.urgent(link) && rand.N(standing.ProbeSpeedup) > 0 {
+		// A checker that has secret API keys sends at one rate, whatever happens. The operator can cause a gap or refusals at
+		// will, and would see which keys then came more often. Made-up requests have no secret to keep.
+		steady := len(p.templates) > 0
+		if (steady || !p.urgent(link)) && rand.N(standing.ProbeSpeedup) > 0 {
 			continue
 		}
-		wg.Go(func() { p.probe(ctx, link) })
-		if !link.Gap && p.counters.record(link.Tap).missed { // That probe repeats a form that failed, so try the others too.
+		usual, another := true, !link.Gap && p.counters.record(link.Tap).missed // The usual one repeats a form that failed.
+		if steady && another {
+			usual = oneIn(2)
+			another = !usual
+		}
+		if usual {
+			wg.Go(func() { p.probe(ctx, link) })
+		}
+		if another {
 			wg.Go(func() { p.probeWith(ctx, link, p.template(a, randomForm()), false) })
 		}
 		if rand.N(probesPerStray) == 0 {

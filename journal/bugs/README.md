@@ -381,6 +381,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The operator could see when one checker was away](status-shows-an-absent-checker.md)
 - [A proxy's key that had been removed still convicted, while any tap was off](removed-proxy-key-convicts.md)
 - [Behind a declared proxy, most honest 429s counted as failed probes](refusals-misjudged-behind-a-proxy.md)
+- [The probes' keys showed by coming faster](probes-speed-up-when-refused.md)
 - [After one finding of a bypass, a later bypass of the same lane was compliant](second-bypass.md)
 - [A checker's seventeenth restart silenced it for the epoch](seventeenth-restart-silences-a-checker.md)
 - [A crash behind a proxy with default settings looked like a bypass](silent-proxy-and-a-crash.md)

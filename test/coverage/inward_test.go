@@ -141,22 +141,33 @@ func hasInterimReceipts(t *testing.T, c *bubble.Cluster) bool {
 	return strings.Contains(peek(&http.Request{Body: response.Body}), openai.InterimComment)
 }
 
-// The operator stops its tap, and looks at which customers then come more often.
-func TestProbesComeNoFasterDuringAGap(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=10s", "--samples=2", "--policy=probe=1s")
-		c.WaitSealed(1)
-		var requests atomic.Int64
-		serveAround(t, c, 20*time.Second, func(w http.ResponseWriter, _ *http.Request) {
-			requests.Add(1)
-			w.WriteHeader(http.StatusBadRequest) // No library tries again after that.
+// The operator refuses everybody for a while, and looks at which API keys then come more often.
+func TestSecretProbesComeNoFasterWhateverBecomesOfThem(t *testing.T) {
+	const length, usual = 100 * time.Second, 100 * wire.Checkers
+	for name, refuse := range map[string]func(*testing.T, *bubble.Cluster, http.HandlerFunc){
+		"in a gap": func(t *testing.T, c *bubble.Cluster, front http.HandlerFunc) { serveAround(t, c, length, front) },
+		"while the tap runs": func(t *testing.T, c *bubble.Cluster, front http.HandlerFunc) {
+			putInFront(t, c, front)
+			time.Sleep(length)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startWithProbes(t, 2, "--taps=1", "--policy=probe=1s")
+				c.WaitSealed(1)
+				var probes atomic.Int64
+				refuse(t, c, func(w http.ResponseWriter, r *http.Request) {
+					if r.Method == http.MethodPost {
+						probes.Add(1)
+					}
+					w.WriteHeader(http.StatusBadRequest) // No library tries again after that.
+				})
+				if n := probes.Load(); n < usual/2 || n > usual*3/2 {
+					t.Errorf("%d probes came, where %d are usual", n, usual)
+				}
+			})
 		})
-		var broken error
-		if usual := int64(20 * wire.Checkers); requests.Load() > 3*usual {
-			broken = fmt.Errorf("probes came faster: %d, where %d are usual", requests.Load(), usual)
-		}
-		knownbug.Shows(t, broken, "probes came faster")
-	})
+	}
 }
 
 // Whoever adds to what a tap tells the operator must say why it shows nothing of the probes.
