@@ -51,7 +51,7 @@ Checkers probed eight times as fast during a gap, after their start, and while a
 | Send the extra probes under made-up keys | They still show the address. And a bypass that wants a valid key would refuse them, which would pass for evidence that the link was dark |
 | A second set of real keys, for gaps only | The first gap would show them |
 | Always probe at the fast rate | Eight times the probes, on every site |
-| **A checker with a `--probes` file has one rate** | Chosen. One without a file has no secret, and is as it was |
+| **A checker with a `--probes` file has one rate** | Chosen. One without a file has no secret, and is as it was. Both still hurry after their own start, until a link's first receipt. Without that, slow probes left the first epochs with too few receipts |
 
 By the odds, at the default `probe` of a minute: a gap of a minute meets 3 probes and not 24, and none one time in 20. But a bypass in a gap is bounded by the gap's budget, and one that knows the keys is not bounded at all.
 A link that has been failing takes five minutes to recover, and not 40 s. A link that admits one request in a hundred leaves about one hour in 15 unconfirmed by itself, though not a longer period. A shorter `probe` buys all three back.
@@ -60,5 +60,6 @@ A link that has been failing takes five minutes to recover, and not 40 s. A link
 
 - With two checkers, a verdict waits for the slower of them, and with three for the middle one. A much slower checker so shows when another is away.
 - While a checker is away, replicas hold openings for the grace. If they are nearly full, taps then refuse large requests sooner.
+- A checker that has just started probes faster until its first receipt. The operator cannot cause that, but a front that holds the first requests of every key that has been silent would see it.
 - The request log's `client` stage is above 0 only for a slow reader, and probes read at once. [It rules out some keys](request-log.md#what-the-tap-tells), and shows none.
 - A dossier has the probes' counts, since coverage cannot be verified without them.

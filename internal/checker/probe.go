@@ -123,6 +123,7 @@ func (p *prober) run(ctx context.Context) {
 	case <-reporting:
 	case <-ctx.Done():
 	}
+	atStart := p.self.Accord().At(p.self.Epoch())
 	for ctx.Err() == nil {
 		// Pick links at the fast rate that applies during a gap. Then skip most picks of healthy links,
 		// which leaves those at the policy's rate.
@@ -136,14 +137,11 @@ func (p *prober) run(ctx context.Context) {
 			continue
 		}
 		link := links[rand.N(len(links))]
-		// A checker that has secret API keys sends at one rate, whatever happens. The operator can cause a gap or refusals at
-		// will, and would see which keys then came more often. Made-up requests have no secret to keep.
-		steady := len(p.templates) > 0
-		if (steady || !p.urgent(link)) && rand.N(standing.ProbeSpeedup) > 0 {
+		if !p.urgent(link, atStart) && rand.N(standing.ProbeSpeedup) > 0 {
 			continue
 		}
 		usual, another := true, !link.Gap && p.counters.record(link.Tap).missed // The usual one repeats a form that failed.
-		if steady && another {
+		if another && p.hasSecrets() {
 			usual = oneIn(2)
 			another = !usual
 		}
@@ -159,12 +157,20 @@ func (p *prober) run(ctx context.Context) {
 	}
 }
 
+// hasSecrets reports whether probes have API keys or requests that a front must not pick out. Their rate must then follow nothing
+// that the operator can cause, such as a gap, a refusal or a new link, or it would see which keys came more often.
+func (p *prober) hasSecrets() bool { return len(p.templates) > 0 }
+
 // urgent reports whether a link should be probed at the fast rate. That is so during a gap, while a new
 // link has yet to give this process a receipt, while its quota crowds probes out, and while a failing link (see
-// failingLead) seems to be recovering because its last probe got a receipt.
-func (p *prober) urgent(link quorum.Link) bool {
+// failingLead) seems to be recovering because its last probe got a receipt. atStart has the terms with which this process began.
+func (p *prober) urgent(link quorum.Link, atStart *wire.Accord) bool {
 	l := p.counters.record(link.Tap)
 	untested := !l.receipted && l.tried < firstProbes
+	if p.hasSecrets() {
+		_, isOld := atStart.Directory().Node(link.Tap)
+		return untested && isOld
+	}
 	recovering := l.failing && !l.missed
 	// The replicas may have been out of reach since they spoke of the gap. So many more probes would then pass for customers.
 	gap := link.Gap && !l.answered.After(p.links.Load().asked)

@@ -141,7 +141,7 @@ func TestOldNewsOfAGapDoesNotKeepProbesFast(t *testing.T) {
 	p.links.Store(&linkStatus{[]quorum.Link{link}, now})
 	for receipt, want := range map[time.Duration]bool{-time.Second: true, time.Second: false} {
 		p.counters.count("tap-0", probeForm{}, true, time.Second, now.Add(receipt))
-		if p.urgent(link) != want {
+		if p.urgent(link, nil) != want {
 			t.Errorf("with a receipt %v after the replicas spoke of a gap, probes are fast: %v", receipt, !want)
 		}
 	}

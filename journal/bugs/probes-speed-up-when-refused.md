@@ -6,6 +6,6 @@
 
 **Cause.** Checkers sped up whenever a link needed testing most, with the same keys.
 
-**Fix.** A checker with a `--probes` file has one rate. [The options, and what it costs](../what-flows-inward.md#the-probes-rate).
+**Fix.** A checker with a `--probes` file has one rate, once it has started. [The options, and what it costs](../what-flows-inward.md#the-probes-rate).
 
 **Test.** `TestSecretProbesComeNoFasterWhateverBecomesOfThem`.

@@ -125,7 +125,10 @@ func (p *Process) OpenFile(path string) (node.File, error) {
 	if disk.Classify(err) == disk.Absent {
 		f, err = d.Open(name, disk.CreateNew)
 	}
-	return &namedFile{File: f, folder: d}, err
+	if err != nil {
+		return nil, err
+	}
+	return &namedFile{File: f, folder: d}, nil
 }
 
 // ReplaceFile implements node.Machine.
