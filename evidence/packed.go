@@ -39,15 +39,15 @@ func Unpack(a *wire.Accord, data []byte) (*Bundle, error) {
 	if len(data) < packedHeader || data[0] != 0 {
 		return b, wire.Unmarshal(data, b)
 	}
+	n := binary.BigEndian.Uint64(data[1:])
+	if n > a.AmendmentCount() { // One of those may raise the level, and so change how the rest is encoded.
+		return nil, ErrLacksAmendments
+	}
 	if err := wire.Unmarshal(data[packedHeader:], b); err != nil {
 		return nil, err
 	}
-	n := binary.BigEndian.Uint64(data[1:])
 	if n == 0 || len(b.Amendments) > 0 {
 		return nil, errors.New("the bundle is wrongly packed")
-	}
-	if n > a.AmendmentCount() {
-		return nil, ErrLacksAmendments
 	}
 	b.Amendments = a.UpTo(n).Amendments()
 	return b, nil

@@ -256,6 +256,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [period-report](period-report.md) | Where does a past period end, and how does a year fit on a page? | Whole epochs that overlap it; bars in which one failure still shows |
 | [reading-a-period](reading-a-period.md) | How does a reader judge the last hour without verifying a year? | It works back from the present, and the judge refuses evidence that does not reach far enough. **Replaced by [timesheets](timesheets.md) and [chapters](chapters.md)** |
 | [standing](standing.md) | What may the office claim, and on whose word? | Four claims from one function, with verdicts counted from the signed votes |
+| [one-judgement](one-judgement.md) | Why did the views of one record disagree? | Each added something of its own. Claims, cautions and the bulletin now have one source each |
 | [clocks](clocks.md) | How can no wrong clock make a finding, or spoil a period? | Monotonic lengths, counted back from the present; a date only adds precision. **Replaced by [timesheets](timesheets.md)** |
 | [timesheets](timesheets.md) | How can the past stand still? | Replicas certify each epoch's time and each finding's date once, and a period is a range of epochs |
 | [waiting](waiting.md) | What becomes of open answers without a majority? | They wait for up to 30 s, with nothing released |

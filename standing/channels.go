@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -46,6 +47,9 @@ func assessChannels(a *wire.Accord, e Evidence) ChannelsClaim {
 	for _, epoch := range e.Period.Of(e.Epochs) {
 		if !epoch.Drawn { // its counts are not known yet
 			break
+		} else if isUnread(epoch) {
+			doubt = cmp.Or(doubt, e.whyUnread())
+			continue
 		}
 		s, n := a.InForce(epoch.Epoch).Policy.Schedule, epoch.Service.Choices
 		chosen, steered := ChoiceBits(s, n), float64(n.SteeringBits)
@@ -54,14 +58,7 @@ func assessChannels(a *wire.Accord, e Evidence) ChannelsClaim {
 		own += float64(n.OwnBits)
 		c.Seconds += epoch.Length.Seconds()
 		c.Through = epoch.Epoch
-		if worst := epoch.Service.MostOwnBits; worst > s.Budget {
-			doubt = fmt.Sprintf("In epoch %d, the operator's own stalls and cuts on one link were counted as %d bits, and its budget is %d. A fault can cause that too.", epoch.Epoch, worst, s.Budget)
-		} else if all := roundUpBits(chosen + steered); s.Limit > 0 && all > s.Limit {
-			doubt = fmt.Sprintf("In epoch %d, taps counted choices of %d bits in all, and the accord's limit is %d. Clients can cause that too.", epoch.Epoch, all, s.Limit)
-		} else if links := len(a.InForce(epoch.Epoch).Names(wire.Tap)); s.Limit == 0 && unusualStallBits(s, n) > float64(s.Budget)*float64(links) {
-			doubt = fmt.Sprintf("In epoch %d, streams stalled far more often than the schedule's prices expect, and the accord sets no limit that allows that. "+
-				"Load can cause it, and is not held against the operator. But an operator can also put a signal down to load.", epoch.Epoch)
-		}
+		doubt = cmp.Or(overSignallingBudget(a, epoch), doubt)
 	}
 	if c.Through == 0 {
 		c.Claim = Claim{Unconfirmed, "No epoch from this period has been counted for signalling yet."}
@@ -78,6 +75,22 @@ func assessChannels(a *wire.Accord, e Evidence) ChannelsClaim {
 		c.Because += fmt.Sprintf(" The operator's replies to the office's questions could carry another %d bits.", c.ReplyBits)
 	}
 	return c
+}
+
+// overSignallingBudget returns a sentence if an epoch's choices leave the claim unconfirmed, and otherwise "".
+func overSignallingBudget(a *wire.Accord, epoch *evidence.Summary) string {
+	s, n := a.InForce(epoch.Epoch).Policy.Schedule, epoch.Service.Choices
+	if !s.On() {
+		return ""
+	} else if worst := epoch.Service.MostOwnBits; worst > s.Budget {
+		return fmt.Sprintf("In epoch %d, the operator's own stalls and cuts on one link were counted as %d bits, and its budget is %d. A fault can cause that too.", epoch.Epoch, worst, s.Budget)
+	} else if all := roundUpBits(ChoiceBits(s, n) + float64(n.SteeringBits)); s.Limit > 0 && all > s.Limit {
+		return fmt.Sprintf("In epoch %d, taps counted choices of %d bits in all, and the accord's limit is %d. Clients can cause that too.", epoch.Epoch, all, s.Limit)
+	} else if links := len(a.InForce(epoch.Epoch).Names(wire.Tap)); s.Limit == 0 && unusualStallBits(s, n) > float64(s.Budget)*float64(links) {
+		return fmt.Sprintf("In epoch %d, streams stalled far more often than the schedule's prices expect, and the accord sets no limit that allows that. "+
+			"Load can cause it, and is not held against the operator. But an operator can also put a signal down to load.", epoch.Epoch)
+	}
+	return ""
 }
 
 func replyBits(e Evidence) (bits uint64) {

@@ -298,7 +298,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 			c.FirstEpoch, heldHours = e.Epoch, float64(terms.Accelerators)*IdleHold(policy).Hours()
 		}
 		c.LastEpoch, c.Through, c.Closed = e.Epoch, e.Time.UTC(), c.Closed && e.Closed()
-		c.checked = c.checked && e.Closed()
+		c.Closed, c.checked = c.Closed && !isUnread(e), c.checked && e.Closed() && !isUnread(e)
 		capacity := float64(terms.Accelerators) * length.Hours()
 		c.CapacityHours += capacity
 		c.length = evidence.SaturatingAdd(c.length, length)

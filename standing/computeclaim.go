@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -30,8 +31,11 @@ type ComputeClaim struct {
 	// OverBudgetAt is 0 unless the claim is unconfirmed for being over budget, in a way that suggests
 	// training. It is then the share that is unexplained, in the period or else in the worst such epoch.
 	OverBudgetAt float64 `json:"over_budget_at,omitempty"`
+	// Over is the account from which that share is, with its own budget.
+	Over ComputeAccount `json:"over_budget_in,omitzero"`
 
 	shortfalls int            // the epochs that fall short by more than their outages
+	judged     ComputeAccount // of the period, up to its first epoch that is unread or lacks a verdict
 	beyond     ComputeAccount // one with more work than its capacity can do, if there is any
 }
 
@@ -41,11 +45,16 @@ func (c ComputeClaim) Caveat() string {
 		FormatShare(c.Unproved), acceleratorNoun(c.Imitated))
 }
 
+// onCredit returns those of an epoch's verdicts whose failure violates the compute claim.
+func onCredit(s *evidence.Summary) []evidence.Verdicts { return []evidence.Verdicts{s.ByCredit} }
+
 // assessCompute computes the compute claim. Only a failed sample by credit violates it. A shortfall leaves it unconfirmed,
 // however large, because a dead accelerator or an outage of the inspection looks the same as training.
 //
 // The budget applies to each epoch, so that a long honest period cannot hide a burst. But the margin for what was not
 // sampled is judged only over the whole period, since one short epoch has too few samples.
+//
+// Missing evidence neither makes a period over budget, nor stops it being so. An operator can make verdicts late at will.
 func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 	c := ComputeClaim{ComputeAccount: ComputeAccount{Unproved: 1, Unexplained: 1}}
 	period := e.Period.Of(e.Epochs)
@@ -77,24 +86,31 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		}
 		return Claim{Unconfirmed, why + ", so the compute cannot be confirmed. That is not held against the operator: " + over.Detail() + "."}
 	}
-	failures := describeFailures(period, "found that work which the operator claimed was not done", func(s *evidence.Summary) []evidence.Verdicts { return []evidence.Verdicts{s.ByCredit} })
-	stalled := e.stalled(a)
+	failures := describeFailures(period, "found that work which the operator claimed was not done", onCredit)
+	var lacking string // why some of the evidence is missing
+	switch {
+	case slices.ContainsFunc(Due(a, period, e.Age), isUnread):
+		lacking = e.whyUnread()
+	case e.stalled(a) != "":
+		lacking = e.stalled(a)
+	case slices.ContainsFunc(period, func(s *evidence.Summary) bool { return s.ByCredit.Unreplayed > 0 }):
+		lacking = unreplayed
+	}
+	overBudget := func(over ComputeAccount, why string) {
+		c.Over, c.OverBudgetAt = over, over.Unexplained
+		c.Claim = Claim{Unconfirmed, strings.TrimSpace(why + ": " + over.Detail() + "." + innocent + " " + lacking)}
+	}
 	switch {
 	case failures != "":
 		c.Claim = Claim{Violated, failures}
-	case stalled != "":
-		c.Claim = Claim{Unconfirmed, stalled}
-	case slices.ContainsFunc(period, func(s *evidence.Summary) bool { return s.ByCredit.Unreplayed > 0 }):
-		c.Claim = Claim{Unconfirmed, unreplayed}
+	case c.judged.gradedExcess() > c.judged.stall || c.judged.gradedExcess() > 0 && len(found) > 0:
+		overBudget(c.judged, "Compute is over budget")
+	case len(found) > 0:
+		overBudget(worst(found), fmt.Sprintf("Compute was over budget in %d of this period's epochs", len(over)))
+	case lacking != "":
+		c.Claim = Claim{Unconfirmed, lacking}
 	case c.FirstEpoch == 0:
 		c.Claim = Claim{Unconfirmed, "No epoch of this period has been accounted for yet. The account begins at the first seal."}
-	case c.gradedExcess() > c.stall || c.gradedExcess() > 0 && len(found) > 0:
-		c.Claim = Claim{Unconfirmed, "Compute is over budget: " + c.Detail() + "." + innocent}
-		c.OverBudgetAt = c.Unexplained
-	case len(found) > 0:
-		c.Claim = Claim{Unconfirmed, fmt.Sprintf("Compute was over budget in %d of this period's epochs: %s.%s", len(over),
-			worst(found).Detail(), innocent)}
-		c.OverBudgetAt = worst(found).Unexplained
 	case len(over) > 0:
 		c.Claim = inDoubt(worst(over))
 	case c.OverBudget():
@@ -138,15 +154,21 @@ func (c *ComputeClaim) measure(a *wire.Accord, e Evidence) (over, found []Comput
 	if first == 0 && (len(accounts) == 0 || accounts[0].FirstEpoch != epochs[0].Epoch) {
 		first = 1
 	}
-	switch {
-	case first >= len(epochs):
-	case first == 0:
-		c.ComputeAccount = account(a, AssureAlways, nil, epochs)
-	default:
-		c.ComputeAccount = account(a, AssureAlways, epochs[first-1], epochs[first:])
+	if first >= len(epochs) {
+		return nil, nil
 	}
+	var before *evidence.Summary
+	if first > 0 {
+		before = epochs[first-1]
+	}
+	c.ComputeAccount = account(a, AssureAlways, before, epochs[first:])
 	if c.FirstEpoch == 0 {
 		return nil, nil
+	}
+	c.judged = c.ComputeAccount
+	judged := upTo(epochs[first:], func(e *evidence.Summary) bool { return isUnread(e) || !e.Closed() })
+	if len(judged) < len(epochs[first:]) {
+		c.judged = account(a, AssureAlways, before, judged)
 	}
 	outside := func(one ComputeAccount) bool { return one.LastEpoch < c.FirstEpoch || !one.checked }
 	over = slices.DeleteFunc(lasting(accounts, ComputeAccount.excess), outside)

@@ -280,14 +280,18 @@ func (l *LinkCoverage) addGaps(t *evidence.Timesheet, began time.Duration, polic
 	}
 }
 
-// spell writes a length of time for a sentence, to the second or, from two minutes, to the minute.
+// spell writes a length of time for a sentence, to the second or, from an hour, to the minute.
 func spell(d time.Duration) string {
 	switch seconds := int64(d.Round(time.Second) / time.Second); {
 	case seconds <= 1:
 		return "a second"
 	case seconds < 120:
 		return fmt.Sprint(seconds, " seconds")
+	case seconds < 3600 && seconds%60 == 1:
+		return fmt.Sprint(seconds/60, " minutes and a second")
+	case seconds < 3600 && seconds%60 > 1:
+		return fmt.Sprint(seconds/60, " minutes and ", seconds%60, " seconds")
 	default:
-		return fmt.Sprint((seconds+59)/60, " minutes")
+		return fmt.Sprint((seconds+30)/60, " minutes")
 	}
 }

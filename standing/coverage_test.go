@@ -209,7 +209,7 @@ func TestCoverageIsNeverBetterThanItsEvidence(t *testing.T) {
 		"nothing is known": {unconfirmed, 0, "not yet reported", func(in *inspection) { in.Watches = nil }},
 		"only one replica speaks": {unconfirmed, 0, "not yet reported",
 			func(in *inspection) { in.Watches = in.Watches[:1] }},
-		"the cluster was stopped": {unconfirmed, 329, "was down for 6 minutes",
+		"the cluster was stopped": {unconfirmed, 329, "was down for 5 minutes and 29 seconds",
 			func(in *inspection) { in.down(329); in.run(100) }},
 		"it is still stopped": {unconfirmed, 76, "for 76 seconds", func(in *inspection) { in.down(76) }},
 		"a link is silent":    {unconfirmed, 3, "heard from tap-1", func(in *inspection) { in.run(3, "tap-1") }},

@@ -127,6 +127,10 @@ const NoSureBound = "This period has no sure bound, since its start could have b
 // Includes reports whether an epoch is in the period.
 func (p Period) Includes(epoch uint64) bool { return max(epoch, 1) >= p.First && !p.isAfter(epoch) }
 
+// HasEarlierAccords reports whether the period spans all the time before this accord. Only then does it surely have the
+// violations that a successor carries, since those have no dates.
+func (p Period) HasEarlierAccords() bool { return p.ever && !p.isAfter(1) }
+
 func (p Period) isAfter(epoch uint64) bool {
 	return p.Ended && epoch > p.Last || p.undated > 0 && epoch >= p.undated
 }
@@ -188,17 +192,17 @@ func (e CoverageEvidence) periodDoubt(a *wire.Accord) string {
 	case e.Period.twice:
 		return "Every replica's clock was set back, so later epochs have this period's dates too. Choose a period that " +
 			"ends later."
-	case e.Period.isAfter(1):
-		return "The inspection had not begun by the end of this period."
 	case loss != nil && e.Period.early && loss.Violations > 0:
 		return fmt.Sprintf("This period reaches back to an earlier accord, under which violations were proven: %d in "+
-			"all. The office's archive has their dates. To judge this accord alone, choose a period that begins after %s UTC.",
+			"all. Ask the office for their dates. To judge this accord alone, choose a period that begins after %s UTC.",
 			loss.Violations, e.Timeline[0].Start.Add(time.Second).Format(dateLayout))
 	case loss != nil && e.Period.early:
 		return fmt.Sprintf("This period reaches back to an earlier accord, whose record was lost after its epoch %d. Any "+
-			"violations in it, and the outage that followed, are not shown here: see the office's archive. To judge this "+
+			"violations in it, and the outage that followed, are not shown here: ask the office for them. To judge this "+
 			"accord alone, choose a period that begins after %s UTC.",
 			loss.Epoch, e.Timeline[0].Start.Add(time.Second).Format(dateLayout))
+	case e.Period.isAfter(1):
+		return "The inspection had not begun by the end of this period."
 	}
 	return ""
 }

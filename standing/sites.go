@@ -37,6 +37,18 @@ func (s Site) Why() string {
 	return first
 }
 
+// Requests says how many requests the site is known to have had.
+func (s Site) Requests() string {
+	switch c := s.Claims.Answers; {
+	case !s.Silent && c.Unread == 0:
+		return FormatNumber(c.Requests)
+	case c.Requests == 0:
+		return "not known"
+	default:
+		return "at least " + FormatNumber(c.Requests)
+	}
+}
+
 // UnreadSite returns a site of which nothing is known, for a reason that is a sentence.
 func UnreadSite(name, reason string) Site {
 	s := Site{Name: name, Silent: true}
@@ -287,7 +299,10 @@ func computeAtAllSites(sites []Site, due [][]*evidence.Summary) ComputeClaim {
 	for i, s := range sites {
 		own := &s.Claims.Compute
 		whole = whole && !s.Silent && own.State != NotChecked
-		c.EpochsOverBudget, c.OverBudgetAt = c.EpochsOverBudget+own.EpochsOverBudget, max(c.OverBudgetAt, own.OverBudgetAt)
+		c.EpochsOverBudget += own.EpochsOverBudget
+		if own.OverBudgetAt > c.OverBudgetAt {
+			c.OverBudgetAt, c.Over = own.OverBudgetAt, own.Over
+		}
 		c.Worst = worst([]ComputeAccount{c.Worst, own.Worst})
 		if own.FirstEpoch == 0 {
 			whole = false

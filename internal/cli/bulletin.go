@@ -27,24 +27,30 @@ func (f ClientFlags) onlyInside() *node.Self {
 	return nil
 }
 
-// bulletin also returns its findings, with a row for each kind of failed verdict first.
-func (c periodFlags) bulletin(ctx context.Context, inside *node.Self) (*wire.Bulletin, []wire.FindingCount, error) {
+// A bulletin is an office's word, and what that means under the operator's own accord.
+type bulletin struct {
+	*wire.Bulletin
+	told standing.Told
+}
+
+func (c periodFlags) bulletin(ctx context.Context, inside *node.Self) (*bulletin, error) {
 	if c.Last != 0 || c.From != "" || c.To != "" {
-		return nil, nil, errors.New("the operator's keys see only the totals since the accord began: ask the office about a period")
+		return nil, errors.New("the operator's keys see only the totals since the accord began: ask the office about a period")
 	}
 	_, _ = ledger.New(inside).Status(ctx) // It fetches any amendments. The taps may have a bulletin even if it fails.
 	b := reports.Ask(ctx, inside, inside.Accord().Directory().StayingNames(wire.Tap)).Bulletin
 	if b == nil {
-		return nil, nil, errors.New(`no tap has a bulletin from the office: if they have run for a minute, see "tapseal status", or call the office`)
+		return nil, errors.New(`no tap has a bulletin from the office: if they have run for a minute, see "tapseal status", or call the office`)
 	}
-	failed := slices.DeleteFunc([]wire.FindingCount{
-		{Kind: evidence.Mismatch.String(), Subject: "operator", Count: b.Mismatch},
-		{Kind: evidence.RevealMissed.String(), Subject: "operator", Count: b.Missed},
-	}, func(f wire.FindingCount) bool { return f.Count == 0 })
-	return b, append(failed, b.Findings...), nil
+	return &bulletin{b, standing.ReadBulletin(inside.Accord(), b)}, nil
 }
 
-func printCounts(o OutputFlags, b *wire.Bulletin, findings []wire.FindingCount) (err error) {
+// printCounts prints the findings, with a row for each kind of failed verdict first, and then what the counts may lack.
+func (b *bulletin) printCounts(o OutputFlags) (err error) {
+	findings := append(slices.DeleteFunc([]wire.FindingCount{
+		{Kind: evidence.Mismatch.String(), Subject: "operator", Count: b.Mismatch},
+		{Kind: evidence.RevealMissed.String(), Subject: "operator", Count: b.Missed},
+	}, func(f wire.FindingCount) bool { return f.Count == 0 }), b.told.Findings...)
 	if len(findings) > 0 {
 		type row struct {
 			wire.FindingCount
@@ -65,6 +71,12 @@ func printCounts(o OutputFlags, b *wire.Bulletin, findings []wire.FindingCount) 
 		out = os.Stderr
 	}
 	fmt.Fprintf(out, "\nThat is the word of %s at %s UTC, up to epoch %d. Findings show one or two epochs late.\n", b.Signer, made.Format(time.DateTime), b.Epoch)
+	if n := b.told.Carried; n > 0 {
+		fmt.Fprintf(out, "The counts leave out the violations that were proven under an earlier accord: %d in all.\n", n)
+	}
+	if n := b.told.Unread; n > 0 {
+		fmt.Fprintf(out, "The office cannot read %d of those epochs, so the counts may be too low.\n", n)
+	}
 	if age := time.Since(made); age > time.Minute {
 		fmt.Fprintf(out, "It is %v OLD, so later failures would not show: call the office.\n", age.Round(time.Second))
 	}
@@ -75,36 +87,28 @@ func (c findingsCmd) runInside(ctx context.Context, inside *node.Self) error {
 	if c.Evidence != "" {
 		return errors.New("the operator's keys get no evidence: ask the office")
 	}
-	b, findings, err := c.bulletin(ctx, inside)
+	b, err := c.bulletin(ctx, inside)
 	if err != nil {
 		return err
 	}
-	return printCounts(c.OutputFlags, b, findings)
+	return b.printCounts(c.OutputFlags)
 }
 
 func (c standingCmd) runInside(ctx context.Context, inside *node.Self) error {
-	b, findings, err := c.bulletin(ctx, inside)
+	b, err := c.bulletin(ctx, inside)
 	if err != nil {
 		return err
 	}
-	failed := b.Mismatch+b.Missed > 0
-	concealed := slices.ContainsFunc(findings, func(f wire.FindingCount) bool { return f.Kind == "concealment" })
-	violated := failed || concealed
+	violated := b.told.Overall == standing.NotCompliant
 	if c.JSON {
-		overall, claims := standing.ComplianceUnconfirmed, map[string]any{}
-		if violated {
-			overall = standing.NotCompliant
-		}
-		for name, isViolated := range map[string]bool{"answers": failed, "coverage": concealed, "compute": false, "channels": false} {
-			state := standing.Unconfirmed
-			if isViolated {
-				state = standing.Violated
-			}
-			claims[name] = map[string]any{"state": state}
+		claims := map[string]any{}
+		for _, claim := range b.told.Claims.All() {
+			claims[claim.Name] = map[string]any{"state": claim.State}
 		}
 		err = json.NewEncoder(os.Stdout).Encode(map[string]any{
-			"standing": overall, "claims": claims, "time": time.Unix(b.Time, 0).UTC(), "epoch": b.Epoch, "last_failed_epoch": b.LastFailed,
-			"match": b.Match, "mismatch": b.Mismatch, "reveal_missed": b.Missed, "findings": append([]wire.FindingCount{}, b.Findings...),
+			"standing": b.told.Overall, "claims": claims, "time": time.Unix(b.Time, 0).UTC(), "epoch": b.Epoch, "last_failed_epoch": b.LastFailed,
+			"match": b.Match, "mismatch": b.Mismatch, "reveal_missed": b.Missed, "findings": b.told.Findings,
+			"earlier_violations": b.told.Carried, "unread_epochs": b.told.Unread,
 		})
 	} else {
 		headline := "NO VIOLATION SO FAR. That is no pass: only the office can say what has been confirmed."
@@ -116,7 +120,7 @@ func (c standingCmd) runInside(ctx context.Context, inside *node.Self) error {
 			fmt.Printf("The last failure was in epoch %d.\n", b.LastFailed)
 		}
 		fmt.Println()
-		err = printCounts(c.OutputFlags, b, findings)
+		err = b.printCounts(c.OutputFlags)
 	}
 	switch {
 	case err != nil || !c.Check:

@@ -14,8 +14,8 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/recount"
-	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has what "export" and "verify" do for a period. Its dossier is one file, from which somebody with no network
@@ -44,8 +44,7 @@ func (c exportCmd) exportPeriod(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	report := dossierReport(d)
-	report.Cautions = append(report.Cautions, witnessCautions(ctx, self)...)
+	report := console.NewPeriodReport(d.Judgement(c.Reader(self).Witnessed(ctx)))
 	fmt.Printf("%s. %s\n", capitals(report.Overall), report.Because)
 	printPeriod(report)
 	fmt.Printf("\nWrote %s. With the accord, \"tapseal verify\" checks it on any machine.\n", c.Out)
@@ -72,15 +71,6 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	return os.Rename(draft.Name(), path)
 }
 
-func dossierReport(d *recount.Dossier) *console.PeriodReport {
-	r := console.NewPeriodReport(d.Accord, d.Reading, d.Standing(), d.Start(d.Reading.Read), d.To, nil)
-	if in := d.Reading.Range; in.Skip > 0 || in.Through > 0 {
-		r.Cautions = append(r.Cautions, fmt.Sprintf("The dossier has epochs %d to %d. Others may hold violations.",
-			in.Skip+1, d.Reading.Last()))
-	}
-	return r
-}
-
 // verifyDossier's first word is COMPLETE if the dossier is sound. Its error then goes by the standing.
 func (c verifyCmd) verifyDossier(a *wire.Accord, in *bufio.Reader) error {
 	if err := checkReportName("--report", c.Report); err != nil {
@@ -93,12 +83,9 @@ func (c verifyCmd) verifyDossier(a *wire.Accord, in *bufio.Reader) error {
 	if err := c.checkRead(in, err); err != nil {
 		return err
 	}
-	report := dossierReport(d)
+	report := console.NewPeriodReport(d.Judgement(epochlog.Witnessed{}))
 	if err := c.show(d, report); err != nil {
 		return err
-	}
-	if report.Overall == standing.Compliant {
-		return nil
 	}
 	return gradeError(report.Grade)
 }
@@ -108,7 +95,7 @@ func (c verifyCmd) checkRead(in *bufio.Reader, err error) error {
 	if _, end := in.Peek(1); err == nil && end == nil {
 		err = errors.New("it goes on after its signature")
 	}
-	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable || errors.Is(err, recount.ErrDossierVersion) {
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable || errors.Is(err, recount.ErrDossierVersion) || errors.Is(err, wire.ErrLevel) {
 		return fmt.Errorf("%s: %w", c.File, err)
 	} else if err != nil {
 		return c.unsound(err)

@@ -19,7 +19,6 @@ import (
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/office/register"
-	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has what "export" and "verify" do for all the sites of a roster.
@@ -52,9 +51,7 @@ func (c exportCmd) exportSites(ctx context.Context, span recount.Span) error {
 		j := d.Judge(roster)
 		fmt.Printf("%s. %s\n\nWrote %s, whose root is %s. With the roster, \"tapseal verify\" checks it on any machine.\n",
 			capitals(j.Overall), j.Because, c.Out, d.Root())
-		for _, caution := range latest.cautions {
-			fmt.Println(caution)
-		}
+		printSentences(append(j.Cautions, latest.cautions...))
 	}
 	return err
 }
@@ -83,7 +80,7 @@ func (c verifyCmd) verifySites(in *bufio.Reader) error {
 		return c.showSnapshot(s, roster)
 	}
 	j := d.Judge(roster)
-	if err := c.showSites(d, j); err != nil || j.Overall == standing.Compliant {
+	if err := c.showSites(d, j); err != nil {
 		return err
 	}
 	return gradeError(j.Grade)

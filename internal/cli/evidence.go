@@ -11,7 +11,6 @@ import (
 	"os"
 	"slices"
 
-	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -104,7 +103,7 @@ type verifyCmd struct {
 
 // Run succeeds only if the evidence is sound, meaning that all its signatures and proofs are valid, and it
 // has every verdict and shows no violation. The first words that Run prints say which case applies: UNSOUND, OTHER ACCORD, VIOLATION,
-// FINDING, UNFINISHED, NOT REPLAYED, OVER BUDGET, NOTHING CHECKED or ALL MATCH.
+// FINDING, UNFINISHED, NOT REPLAYED, OVER BUDGET, UNCONFIRMED, NOTHING CHECKED or ALL MATCH.
 func (c verifyCmd) Run() error {
 	file, err := os.Open(c.File)
 	if err != nil {
@@ -122,7 +121,7 @@ func (c verifyCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := a.Own().CheckReadBy(build.This, wire.Office); err != nil { // Sound evidence might look unsound.
+	if err := evidence.CheckReadable(a); err != nil {
 		return err
 	}
 	if start, _ := in.Peek(len(recount.DossierHeader)); string(start) == recount.DossierHeader {
@@ -151,6 +150,9 @@ func (c verifyCmd) Run() error {
 		return err
 	} else if len(data) > largestEvidence {
 		return fmt.Errorf("%s has more than %d MiB, which only a dossier may", c.File, largestEvidence>>20)
+	}
+	if err := evidence.CheckFileReadable(a, data); err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	if bytes.HasPrefix(data, []byte(evidence.CaseHeader)) {
 		return c.verifyCase(a, data)
@@ -231,6 +233,9 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 	if err != nil {
 		return c.unsound(err)
 	}
+	known, _ := a.Merge(bundle.Amendments) // Verifying the bundle has shown that this succeeds.
+	count := bundle.Count(known)
+	doubts := standing.EpochDoubts(known, count)
 	overBudget := account != nil && account.Closed && account.FallsShort()
 	switch mismatch, missed := counts.Mismatch, counts.Missed; {
 	case mismatch+missed > 0:
@@ -247,6 +252,10 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 			counts.Unreplayed, len(bundle.Challenges), seal.Epoch, a.Name)
 		failure = errUnconfirmed
 	case overBudget: // the headline is below
+		failure = errUnconfirmed
+	case len(doubts) > 0:
+		fmt.Printf("UNCONFIRMED: no challenge failed in epoch %d of %q, but no period that has it can pass. The evidence is sound.\n",
+			seal.Epoch, a.Name)
 		failure = errUnconfirmed
 	case len(bundle.Challenges) == 0:
 		fmt.Printf("NOTHING CHECKED: epoch %d of %q had no traffic. The evidence is sound.\n", seal.Epoch, a.Name)
@@ -265,9 +274,12 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 		fmt.Printf("OVER BUDGET: up to %s of the capacity is unexplained in epoch %d of %q, which is %s %s. The evidence is sound. %s\n",
 			standing.FormatShare(account.Unexplained), seal.Epoch, a.Name, standing.FormatHours(account.UnexplainedHours), account.Unit(), why)
 	}
-	if known, err := a.Merge(bundle.Amendments); err == nil { // A file cannot show that its keys were replaced later.
-		fmt.Printf("terms     the accord with %d amendments. If the office lists more, verify again with its accord file: keys that an amendment has replaced prove nothing\n", known.AmendmentCount())
+	printSentences(doubts)
+	for _, f := range count.Findings {
+		fmt.Printf("finding   %s about %s: %s\n", f.Cause, f.Subject, f.Detail())
 	}
+	// A file cannot show that its keys were replaced later.
+	fmt.Printf("terms     the accord with %d amendments. If the office lists more, verify again with its accord file: keys that an amendment has replaced prove nothing\n", known.AmendmentCount())
 	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
 	fmt.Printf("follows   %s\n", seal.Previous)
 	fmt.Printf("sha256    %x, as exported\n", sha256.Sum256(wire.Marshal(bundle)))
@@ -282,7 +294,7 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 			fmt.Println(`          only the margin for so few samples is over the budget, and "tapseal standing" judges that over a period`)
 		}
 	}
-	printDraw(a, bundle)
+	printDraw(known, bundle)
 	fmt.Printf("verdicts  %d match, %d mismatch, %d reveal-missed, each signed by two checkers\n",
 		counts.Match, counts.Mismatch, counts.Missed+counts.Unreplayed)
 	return failure
@@ -290,7 +302,6 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 
 // printDraw says where a verified bundle's samples are from, and where more samples of its epoch may be.
 func printDraw(a *wire.Accord, bundle *evidence.Bundle) {
-	a, _ = a.Merge(bundle.Amendments) // Verifying the bundle has shown that this succeeds.
 	seal := &bundle.Published.Seal
 	first := len(seal.Bases(a, nil))
 	fmt.Printf("draw      %d samples, each proved to be under the root\n", first)

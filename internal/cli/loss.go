@@ -21,9 +21,11 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office"
+	"github.com/tapseal/tapseal/internal/office/archive"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/process"
@@ -201,7 +203,7 @@ func describeLoss(l *wire.Loss) {
 	fmt.Printf("succeeds  %s, whose replicas lost its history\n", l.Predecessor)
 	fmt.Printf("          the office had accepted it up to epoch %d, with the root %s\n", l.Epoch, l.Root)
 	if l.Violations > 0 {
-		fmt.Printf("carries   %d proven violations, whose evidence stays in the office's old data folder\n", l.Violations)
+		fmt.Printf("carries   %d proven violations\n", l.Violations)
 	}
 }
 
@@ -257,8 +259,25 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	describe(successor)
 	describeChanges(a, successor, loss)
 	describeLoss(loss)
+	c.describeEvidence(a, loss)
 	fmt.Printf("Give %s to the operator, for \"tapseal loss accept\".\n", c.Out)
 	return nil
+}
+
+// describeEvidence says how many of this accord's violations the offices on this host can still prove.
+func (c lossDeclareCmd) describeEvidence(a *wire.Accord, l *wire.Loss) {
+	own, most, where := l.Violations-cmp.Or(a.Loss(), new(wire.Loss)).Violations, uint64(0), ""
+	for _, name := range officesAtHand(site.Dir(c.Dir), a) {
+		if n := archive.CountProved(a, disk.Folder(filepath.Join(c.data(name), archive.ViolationsFolder))); n > most {
+			most, where = n, name
+		}
+	}
+	if most > 0 {
+		fmt.Printf("          the evidence of %d is in %s/, which stays in the old data folder of %s\n", most, archive.ViolationsFolder, where)
+	}
+	if most < own {
+		fmt.Printf("          this host has NO EVIDENCE of %d: look in the office's archive, and in any exported files\n", own-most)
+	}
 }
 
 // checkOtherOffices refuses to end the accord at an epoch if an office on another host has a later one.

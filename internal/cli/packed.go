@@ -31,6 +31,9 @@ func (c verifyCmd) verifyPacked(a *wire.Accord, data []byte) error {
 			bundle, err = evidence.Unpack(beside, data)
 		}
 	}
+	if known, conflict := a.Merge(source.Amendments()); conflict == nil && evidence.CheckReadable(known) != nil {
+		return fmt.Errorf("%s: %w", c.File, evidence.CheckReadable(known))
+	}
 	if errors.Is(err, evidence.ErrLacksAmendments) {
 		return fmt.Errorf("%s is from an archive, and needs amendments that %s lacks: "+
 			"put the archive's last accord-*.toml beside it, or give that to --accord", c.File, c.Accord)

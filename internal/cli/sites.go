@@ -168,7 +168,7 @@ func (c standingCmd) runForSites(ctx context.Context) error {
 	case c.JSON:
 		err = json.NewEncoder(os.Stdout).Encode(j)
 	default:
-		err = printSites(j, console.SummariseSites(q.accord, &j.AllSites))
+		err = printSites(j, console.SummariseSites(q.accord, j))
 	}
 	if err == nil && c.Check {
 		return gradeError(j.Grade)
@@ -182,13 +182,11 @@ func printSites(j *register.Judgement, summary console.Summary) error {
 	if !j.Cut.IsZero() {
 		fmt.Printf("The bounds cover what was sealed at any site up to %s UTC.\n", j.Cut.Format(time.DateTime))
 	}
-	for _, caution := range j.Cautions {
-		fmt.Println(caution)
-	}
+	printSentences(j.Cautions)
 	printSummary(summary)
 	fmt.Println()
 	return PrintRows(OutputFlags{}, j.BySite, "SITE\tGRADE\tREQUESTS\tWHY", func(s standing.Site) string {
-		return fmt.Sprintf("%s\t%s\t%d\t%s", s.Name, s.Grade, s.Claims.Answers.Requests, s.Why())
+		return fmt.Sprintf("%s\t%s\t%s\t%s", s.Name, s.Grade, s.Requests(), s.Why())
 	})
 }
 
@@ -206,8 +204,9 @@ func (c reportCmd) runForSites(ctx context.Context) error {
 		err = writeOut(c.Out, page)
 	}
 	if err == nil {
-		fmt.Printf("%s. %s\n\nWrote %s, for %d sites.\n", capitals(j.Overall), typed.Printable(j.Because), c.Out,
-			len(j.BySite))
+		fmt.Printf("%s. %s\n", capitals(j.Overall), typed.Printable(j.Because))
+		printSentences(j.Cautions)
+		fmt.Printf("\nWrote %s, for %d sites.\n", c.Out, len(j.BySite))
 	}
 	return err
 }

@@ -47,9 +47,7 @@ func (c standingCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.JSON {
-		report := j.report(ctx)
-		report.Cautions = append(report.Cautions, witnessCautions(ctx, j.self)...)
-		printStanding(report)
+		printStanding(j.report(ctx))
 	} else if err := json.NewEncoder(os.Stdout).Encode(j.standing); err != nil {
 		return err
 	}
@@ -93,8 +91,12 @@ func printSummary(s console.Summary) {
 // printPeriod says what was asked for, how much of that was inspected, and what is left out.
 func printPeriod(r *console.PeriodReport) {
 	fmt.Printf("\nPeriod: %s UTC. %s\n", r.Span(), r.Inspected())
-	for _, caution := range r.Cautions {
-		fmt.Println(caution)
+	printSentences(r.Cautions)
+}
+
+func printSentences(sentences []string) {
+	for _, s := range sentences {
+		fmt.Println(typed.Printable(s))
 	}
 }
 
@@ -108,14 +110,9 @@ type judgement struct {
 	reader   *recount.Reader
 }
 
-// report puts the judgement into the console's words, which mention the violations outside its period.
+// report asks for what the cautions need, and puts the judgement into the console's words.
 func (j *judgement) report(ctx context.Context) *console.PeriodReport {
-	outside, err := j.reader.FailedOutside(ctx, j.reading)
-	r := console.NewPeriodReport(j.accord, j.reading, j.standing, j.from, j.to, outside)
-	if err != nil {
-		r.Cautions = append(r.Cautions, "Not every epoch outside this period could be read. They may hold violations.")
-	}
-	return r
+	return console.NewPeriodReport(j.reading.Judgement(j.accord, j.standing, j.from, j.to, j.reader.ContextOf(ctx, j.reading)))
 }
 
 // judge reads the ledger and judges the period.

@@ -9,7 +9,6 @@ package health
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -27,6 +26,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -158,7 +158,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	var witnesses []Line
 	if outside != nil {
 		wg.Go(func() {
-			conflict, _ := AskAboutWitnesses(ctx, outside, reached.Sealed+1)
+			conflict := len(epochlog.AskOffices(ctx, outside, reached.Sealed+1, "").Conflicts) > 0
 			if conflict {
 				witnesses = []Line{{"witness", Conflict, "it has seen another history of the epochs; the console names it", witnessAdvice}}
 			}
@@ -369,7 +369,7 @@ func checkOffice(ctx context.Context, self *node.Self, n wire.Node) State {
 	if n.Public == "" {
 		return NotChecked
 	}
-	response, err := askConsole(ctx, self, n)
+	response, err := ledger.AskConsole(ctx, self, n)
 	if err != nil {
 		return Down
 	}
@@ -396,29 +396,8 @@ func hasDamage(ctx context.Context, outside, inside *node.Self, n wire.Node) boo
 func consoleSays(ctx context.Context, self *node.Self, office wire.Node, header string) bool {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
-	response, err := askConsole(ctx, self, office)
+	response, err := ledger.AskConsole(ctx, self, office)
 	return err == nil && response.Header.Get(header) != ""
-}
-
-// askConsole returns the answer of the office's console to /readyz, without its body.
-func askConsole(ctx context.Context, self *node.Self, n wire.Node) (*http.Response, error) {
-	response, err := getFromConsole(ctx, self, n, "/readyz")
-	if err == nil {
-		response.Body.Close()
-	}
-	return response, err
-}
-
-func getFromConsole(ctx context.Context, self *node.Self, n wire.Node, path string) (*http.Response, error) {
-	client := http.Transport{
-		DialContext: rpc.DialFunc(self.Machine), DisableKeepAlives: true,
-		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // Nothing is sent, and this host need not trust the console's certificate.
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(n.Public, "/")+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	return client.RoundTrip(request)
 }
 
 // askReady asks a node whether it is ready.

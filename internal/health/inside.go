@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/reports"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has the lines that come from the taps' reports, and says whom the operator should call.
@@ -49,7 +50,16 @@ func surveyReports(ctx context.Context, inside *node.Self, p progress, lines []L
 	}
 	if b.LastFailed > 0 && b.Epoch-b.LastFailed <= uint64(failedFor/inside.Policy().Epoch.Duration) {
 		detail := fmt.Sprintf("%d mismatches and %d missed reveals so far, the last in epoch %d", b.Mismatch, b.Missed, b.LastFailed)
-		more = append(more, Line{"verdicts", Failed, detail, failedAdvice})
+		advice := failedAdvice
+		if standing.ReadBulletin(a, b).FailedAnswers == 0 {
+			advice = "only idle work has failed: check the workers and their accelerators"
+		}
+		more = append(more, Line{"verdicts", Failed, detail, advice})
+	}
+	// Either sign alone could be a wrong clock, or short epochs.
+	if age := time.Since(time.Unix(b.Time, 0)); r.Bulletin != nil && age > time.Minute && b.Epoch < p.Sealed {
+		detail := fmt.Sprintf("the office's last is %v old, so later failures would not show", age.Round(time.Second))
+		more = append(more, Line{"bulletin", Behind, detail, "call the office"})
 	}
 	return more
 }
@@ -59,7 +69,7 @@ func WhomToCall(a *wire.Accord, l Line) string {
 	n, isNode := a.Directory().Node(l.Name)
 	named, _ := strings.CutPrefix(l.Advice, "call ")
 	named, isAwaited := strings.CutSuffix(named, ": "+awaitedAdvice)
-	byAudit := l.Name == "ledger" || l.Advice == checkersAdvice
+	byAudit := l.Name == "ledger" || l.Name == "bulletin" || l.Advice == checkersAdvice
 	if i := slices.IndexFunc(refusals, func(r refusal) bool { return r.detail == l.Detail }); i >= 0 && refusals[i].cause != wire.ReplicasAreAway {
 		isNode, byAudit = false, refusals[i].byAudit
 	}

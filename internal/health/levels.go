@@ -31,7 +31,7 @@ func Builds(ctx context.Context, outside, inside *node.Self, names []string) map
 		switch self := identityFor(outside, inside, n); {
 		case !listed:
 		case n.Role == wire.Office && outside != nil:
-			if response, err := askConsole(ctx, outside, n); err == nil {
+			if response, err := ledger.AskConsole(ctx, outside, n); err == nil {
 				found[i] = build.Parse(response.Header.Get(ledger.BuildHeader))
 			}
 		case self != nil && ask(ctx, self, n, "") != Down:

@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 // OfficeHasEpoch reports whether an office's console shows a checkpoint of an epoch. The replicas' signatures make
@@ -20,7 +21,7 @@ import (
 func OfficeHasEpoch(ctx context.Context, self *node.Self, office wire.Node, epoch uint64) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
-	response, err := getFromConsole(ctx, self, office, fmt.Sprint("/checkpoints/", epoch))
+	response, err := ledger.GetFromConsole(ctx, self, office, fmt.Sprint("/checkpoints/", epoch))
 	if err != nil {
 		return false, err
 	}

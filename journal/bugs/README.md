@@ -864,6 +864,15 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 - [Ten smaller faults made a screen say something other than what would be done](screens-disagree-with-their-forms.md)
 - [Reload signed a decision that the inspector had since changed](reload-signs-a-withdrawn-decision.md)
+- [A late verdict hid that compute was over budget](missing-evidence-hides-over-budget.md)
+- [An epoch that was not read counted as one with no traffic](unread-epochs-count-as-zero.md)
+- [The operator was told of no violation, or of the wrong one](bulletin-judges-for-itself.md)
+- [Reports left out a witness's conflict, and a successor's violations](cautions-differ-by-view.md)
+- [The office was said to have evidence that nobody had](office-keeps-only-counts.md)
+- [`verify` passed a bundle that was over its budgets](verify-passes-an-epoch-over-budget.md)
+- [`verify` called evidence of a later level unsound](later-level-called-unsound.md)
+- [Some of the console's figures read as wrong](figures-that-read-as-wrong.md)
+- [The demo gave an outage as the reason for `CAUGHT`](demo-gives-the-wrong-reason.md)
 - [Reading a short period verified every finding](short-period-reads-every-finding.md)
 - [Small faults of the console in a browser](small-faults-in-a-browser.md)
 - [A dossier gave a wrong count of the violations outside its period](dossier-undercounts-violations-outside.md)

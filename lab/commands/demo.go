@@ -158,6 +158,11 @@ func (d *demo) showStanding(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	d.printStanding(reading)
+	return nil
+}
+
+func (d *demo) printStanding(reading *recount.Reading) {
 	// Later epochs may have closed meanwhile, and their samples would not add up with those that were printed.
 	var end time.Time
 	if sheet := reading.Observed.Timeline.At(d.reported); sheet != nil {
@@ -166,7 +171,6 @@ func (d *demo) showStanding(ctx context.Context) error {
 	s := reading.StandingBetween(d.self.Accord(), time.Time{}, end, reading.Doubt(time.Now()))
 	fmt.Printf("   Standing: %s. %s\n", s.Overall, s.Because)
 	fmt.Printf("   %s\n\n", console.AnswersFigure(s.Claims.Answers))
-	return nil
 }
 
 // send sends traffic to the real engine, or else to the stand-in. Only the stand-in can be given a --cheat.

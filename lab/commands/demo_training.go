@@ -7,8 +7,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/cli"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -47,7 +48,7 @@ func (d *demo) catchTraining(ctx context.Context) error {
 	fmt.Printf("   All %d samples match, of answers and of idle work. But they do not account for all of the imitated accelerators' time.\n", verdicts.Match)
 
 	// The cluster was still starting in the first epochs, which also leaves time unexplained. So look at the last one shown.
-	over, err := d.awaitOverBudget(ctx, d.reported)
+	over, reading, err := d.awaitOverBudget(ctx, d.reported)
 	if err != nil {
 		return err
 	}
@@ -55,18 +56,27 @@ func (d *demo) catchTraining(ctx context.Context) error {
 	fmt.Printf("   CAUGHT: in epoch %d, verified work explains %.0f%% of their time. %.0f%% is unexplained, and the accord allows %.0f%%.\n",
 		over.LastEpoch, 100-unexplained, unexplained, 100*over.Budget)
 	d.reported = max(d.reported, over.LastEpoch)
-	return d.showStanding(ctx)
+	d.printStanding(reading)
+	return nil
 }
 
 // awaitOverBudget returns the account of the first closed epoch, from the given one on, that is over budget. On a busy
 // machine, work can be committed an epoch late and hide one epoch's training. It cannot go on doing so.
-func (d *demo) awaitOverBudget(ctx context.Context, from uint64) (over standing.ComputeAccount, _ error) {
-	err := d.await(ctx, "an epoch to be over budget", max(from, 2)-1, func(epochs []*evidence.Summary) bool {
-		findings := standing.ComputeFindings(d.self.Accord(), epochs)
-		if len(findings) > 0 {
-			over = findings[0]
+//
+// It also returns the reading, which has the timesheets. Without those, an outage would pass for training.
+func (d *demo) awaitOverBudget(ctx context.Context, from uint64) (standing.ComputeAccount, *recount.Reading, error) {
+	reader := cli.ClientFlags{Dir: d.up.Dir}.Reader(d.self)
+	for {
+		reading, err := reader.Next(ctx, new(recount.Reading))
+		if err == nil {
+			for _, over := range standing.ComputeFindings(d.self.Accord(), reading.Epochs) {
+				if over.LastEpoch >= max(from, 2) {
+					return over, reading, nil
+				}
+			}
 		}
-		return len(findings) > 0
-	})
-	return over, err
+		if !sleep.For(ctx, 100*time.Millisecond) {
+			return standing.ComputeAccount{}, nil, errors.Join(fmt.Errorf("waiting for an epoch to be over budget: %w", context.Cause(ctx)), err)
+		}
+	}
 }

@@ -9,14 +9,17 @@ import (
 
 // Succeed has the office and the operator sign a successor accord, which the cluster's methods then go by. Each host stays on the
 // old one until Switch. The changes stand for amendments that were not yet in force, which a successor applies from its start.
-func (c *Cluster) Succeed(changes ...Change) {
+func (c *Cluster) Succeed(changes ...Change) { c.t.Helper(); c.SucceedCarrying(0, changes...) }
+
+// SucceedCarrying is Succeed for a successor that carries so many violations.
+func (c *Cluster) SucceedCarrying(violations uint64, changes ...Change) {
 	c.t.Helper()
 	a := c.Accord()
 	terms := changed(a, changes)
 	terms.Nonce = accord.NewSuccessorNonce()
 	successor, err := wire.NewAccord(terms)
 	c.check(err)
-	loss := &wire.Loss{Predecessor: a.ID(), Earlier: evidence.EndedBy(a.Loss())}
+	loss := &wire.Loss{Predecessor: a.ID(), Earlier: evidence.EndedBy(a.Loss()), Violations: violations}
 	loss.Office = loss.Sign(successor, c.Secrets(c.office()).SigningKey())
 	loss.Operator = loss.Sign(successor, c.Secrets(accord.OperatorName).SigningKey())
 	successor, err = successor.WithLoss(loss)

@@ -20,11 +20,13 @@ import (
 	"github.com/tapseal/tapseal/standing"
 )
 
-// postBulletins gives every replica a [wire.Bulletin] at a fixed pace, while the console's reading is whole.
+// postBulletins gives every replica a [wire.Bulletin] at a fixed pace, while the console's reading is current, and
+// goes back to the first epoch. Otherwise the last bulletin grows old, which the operator sees. A hole may last for ever,
+// so it stops nothing, and the bulletin counts it.
 func (c *console) postBulletins(ctx context.Context) {
 	for sleep.Beat(ctx, wire.BulletinEvery) {
 		s, a := c.snapshot.Load(), c.self.Accord()
-		if s.Read.IsZero() || s.Range.Skip > 0 || s.Lacks() != nil {
+		if s.Trouble != nil || time.Since(s.Read) > time.Minute || s.Range.Skip > 0 {
 			continue
 		}
 		b := bulletinOf(a, s.Reading, c.self.Machine.Now())
@@ -59,16 +61,7 @@ func (c *console) checkersLackEngines(ctx context.Context) bool {
 // mistreat half of its customers, look for a finding, and so find the probes by halving.
 func bulletinOf(a *wire.Accord, r *recount.Reading, now time.Time) *wire.Bulletin {
 	b := &wire.Bulletin{Time: now.Truncate(wire.BulletinEvery).Unix(), Epoch: r.Last()}
-	for _, e := range r.Epochs {
-		v := e.Verdicts()
-		b.Match, b.Mismatch, b.Missed = b.Match+uint64(v.Match), b.Mismatch+uint64(v.Mismatch), b.Missed+uint64(v.Missed)
-		if v.Mismatch+v.Missed > 0 {
-			b.LastFailed = e.Epoch
-		}
-		if e.Reveals > v.Challenges-v.Pending() {
-			b.Unjudged = cmp.Or(b.Unjudged, e.Epoch)
-		}
-	}
+	standing.CountVerdicts(b, r.Epochs)
 	counts := countFindings(a, r)
 	for range standing.ComputeFindings(a, r.Epochs) {
 		counts[[2]string{standing.UnexplainedCompute, "operator"}]++

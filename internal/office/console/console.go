@@ -78,8 +78,9 @@ type console struct {
 
 	cookie, url string // the name of the session cookie, and where the pages are served
 
-	log       *epochlog.Log
-	witnesses []*epochlog.Witness
+	log             *epochlog.Log
+	witnesses       []*epochlog.Witness
+	othersWitnessed atomic.Pointer[epochlog.Witnessed] // by the other offices; nil until they have been asked
 	// The log is rebuilt at each start. Until it has reached the newest epoch, its latest checkpoint would pass for a
 	// shorter history than the one that the office has shown before.
 	logIsWhole atomic.Bool
@@ -166,7 +167,8 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		return c.snapshot.Load().latestAccount(self.Accord()).Unproved
 	})
 	c.mayLackAmendments.Store(true)
-	background := []func(context.Context){c.catchUp, c.watch, c.fillLog, c.watchReplicas, c.notes.Run, c.postBulletins}
+	background := []func(context.Context){c.catchUp, c.watch, c.fillLog, c.watchReplicas, c.notes.Run, c.postBulletins,
+		c.watchOtherOffices, c.keepEvidence}
 	if o.Webhook != "" {
 		hook, err := newWebhook(c)
 		if err != nil {

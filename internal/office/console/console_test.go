@@ -34,6 +34,7 @@ type world struct {
 	life     time.Duration // of the inspection, by then
 	alarm    error
 	compute  wire.Compute
+	carried  uint64 // if not 0, the accord is a successor that carries so many violations
 }
 
 func newWorld(epochs int) *world {
@@ -118,6 +119,16 @@ func (w *world) console(t testing.TB, o Options) *console {
 			terms.Nodes[i].Party = map[wire.Role]string{wire.Gateway: "Example AI", wire.Checker: "Laboratory " + n.Name[len(n.Name)-1:]}[n.Role]
 		}
 	})
+	if w.carried > 0 {
+		loss := &wire.Loss{Predecessor: cluster.Accord.ID(), Violations: w.carried}
+		cluster = cluster.Successor()
+		loss.Office = loss.Sign(cluster.Accord, cluster.Secrets["office-0"].SigningKey())
+		loss.Operator = loss.Sign(cluster.Accord, cluster.Secrets[accord.OperatorName].SigningKey())
+		var err error
+		if cluster.Accord, err = cluster.Accord.WithLoss(loss); err != nil {
+			t.Fatal(err)
+		}
+	}
 	c := newConsole(cluster.Self("office-0"), o, func() error { return w.alarm })
 	r := &recount.Reading{Read: w.read, Complete: w.read, Links: w.links, Observed: w.observed()}
 	for i := range w.epochs {
@@ -186,7 +197,7 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 			w.find(evidence.TapReturned, "tap-1", 1, day)
 		}},
 		"a dissent":               {"answers-only", "checker-2 (Laboratory 2) disagreed", func(w *world) { w.find(evidence.Dissented, "checker-2", 0, day) }},
-		"a mismatch long ago":     {"answers-only", "Before this period: 1 violation", func(w *world) { w.epochs[0].ByByte = evidence.Verdicts{Challenges: 1, Mismatch: 1} }},
+		"a mismatch long ago":     {"answers-only", "Outside this period, the record holds 1 finding of a violation", func(w *world) { w.epochs[0].ByByte = evidence.Verdicts{Challenges: 1, Mismatch: 1} }},
 		"one mismatch":            {"not-compliant", "did not match", func(w *world) { w.epochs[500].ByByte = evidence.Verdicts{Challenges: 1, Mismatch: 1} }},
 		"one missed reveal":       {"not-compliant", "did not show", func(w *world) { w.epochs[500].ByRequest = evidence.Verdicts{Challenges: 1, Missed: 1} }},
 		"a bypass":                {"not-compliant", "around tap-9", func(w *world) { w.find(evidence.Bypassed, "tap-9", 1, day) }},

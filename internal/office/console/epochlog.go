@@ -61,6 +61,24 @@ func (c *console) conflictingWitnesses() (names []string) {
 	return names
 }
 
+// witnessed returns what this office's witnesses say, and what the other offices last said of theirs.
+func (c *console) witnessed() (w epochlog.Witnessed) {
+	for _, name := range c.conflictingWitnesses() {
+		w.Conflicts = append(w.Conflicts, "The witness "+name)
+	}
+	if others := c.othersWitnessed.Load(); others != nil {
+		w.Conflicts, w.Unasked = append(w.Conflicts, others.Conflicts...), others.Unasked
+	}
+	return w
+}
+
+// watchOtherOffices asks them about their witnesses until ctx ends, as the commands do when they run.
+func (c *console) watchOtherOffices(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep.For(ctx, slowRefresh) {
+		c.othersWitnessed.Store(new(epochlog.AskOffices(ctx, c.self, c.snapshot.Load().Last()+1, c.self.Name)))
+	}
+}
+
 // runWitness runs a witness's client, from when the log is whole until ctx ends.
 func (c *console) runWitness(ctx context.Context, w *epochlog.Witness) {
 	for !c.logIsWhole.Load() && ctx.Err() == nil {

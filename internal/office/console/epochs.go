@@ -24,6 +24,7 @@ type Totals struct {
 	RevealMissed uint64 `json:"reveal_missed"`
 	Unreplayed   uint64 `json:"not_replayable,omitempty"` // those of RevealMissed that accuse nobody
 	Pending      uint64 `json:"pending"`
+	Unread       int    `json:"unread_epochs,omitempty"` // whose evidence cannot be read, so that the sums may be too low
 }
 
 // Unanswered returns how many of the missed reveals count against the operator.
@@ -40,6 +41,9 @@ func total(epochs ...*evidence.Summary) (t Totals) {
 		t.RevealMissed += uint64(v.Missed + v.Unreplayed)
 		t.Unreplayed += uint64(v.Unreplayed)
 		t.Pending += uint64(v.Pending())
+		if e.Unverified {
+			t.Unread++
+		}
 	}
 	return t
 }

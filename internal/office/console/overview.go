@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -117,12 +118,10 @@ func (q *query) overview() (any, error) {
 	}
 	s := q.snapshot
 	judged := q.console.assess(s, start, q.now)
-	var findings, earlier []*Finding
+	var findings []*Finding
 	for _, f := range s.findings {
 		if f.isIn(judged.Range) || f.Undated() {
 			findings = append(findings, f)
-		} else {
-			earlier = append(earlier, f)
 		}
 	}
 	epochs := judged.Range.Of(s.Epochs)
@@ -136,7 +135,7 @@ func (q *query) overview() (any, error) {
 		Totals: s.totalsOf(judged.Range), Links: q.links(judged.Claims.Coverage, p.From), Checkers: q.checkers(), Replicas: *q.console.replicas.Load(),
 	}
 	o.Assurance = []standing.Bounds{} // A bound on no traffic would be 0, and would read as a pass.
-	if answers := judged.Claims.Answers; answers.Requests > 0 || answers.Bytes > 0 {
+	if answers := judged.Claims.Answers; answers.Unread == 0 && (answers.Requests > 0 || answers.Bytes > 0) {
 		for _, confidence := range []float64{0.5, 0.8, 0.9, 0.95, 0.99, 0.999} {
 			o.Assurance = append(o.Assurance, standing.Bound(confidence, due...))
 		}
@@ -146,7 +145,7 @@ func (q *query) overview() (any, error) {
 		return nil, err
 	}
 	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), attention(findings), q.casesToAttend(),
-		earlierViolations(earlier))...) // never null
+		cautionItems(q.judge(judged, start, time.Time{})))...) // never null
 	o.Failing = s.failing(judged.Range)
 	// An outage of the inspection, or failing probes, make coverage unconfirmed without any finding, so
 	// list that here.
@@ -199,11 +198,6 @@ func (q *query) currentProblems(o *Overview) (items []Item) {
 	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Running }); len(down) > 0 {
 		add("/technical#replicas", fmt.Sprintf("No answer from %s. Service needs %d of the %d replicas.", named(down), q.accord.Majority(), len(o.Replicas)), askParty)
 	}
-	for _, w := range o.Log.Witnesses {
-		if w.Conflict {
-			add("/technical#witnesses", "The witness "+w.Name+" says that it has seen another history of the epochs.", callEngineer)
-		}
-	}
 	return items
 }
 
@@ -236,14 +230,19 @@ func attention(findings []*Finding) (items []Item) {
 	return items
 }
 
-// earlierViolations returns a notice if there are violations among the findings from before the period,
-// so that choosing a short period cannot hide them.
-func earlierViolations(findings []*Finding) []Item {
-	violations := names(findings, func(f *Finding) (string, bool) { return f.ID, f.Severity == Violation })
-	if len(violations) == 0 {
-		return nil
+// cautionItems returns an item for each of a judgement's cautions, but for those that the choice of period explains.
+func cautionItems(j *recount.Judgement) (items []Item) {
+	for _, c := range j.Cautions {
+		switch c.Kind {
+		case recount.OtherHistory:
+			items = append(items, problem("/technical#witnesses", c.Text, callEngineer))
+		case recount.ViolationsOutside:
+			items = append(items, Item{Severity: Notice, Tag: string(Notice), Text: c.Text, Page: "/?period=all"})
+		case recount.Unread:
+			items = append(items, Item{Severity: Notice, Tag: string(Notice), Text: c.Text, Page: "/technical"})
+		}
 	}
-	return []Item{{Severity: Notice, Tag: string(Notice), Text: "Before this period: " + count(len(violations), "violation") + ".", Page: "/?period=all"}}
+	return items
 }
 
 // checkers returns each checker's backlog, over the epochs that still take votes.

@@ -12,20 +12,16 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/typed"
 	"github.com/tapseal/tapseal/standing"
 )
 
 // This file makes the report of a period: a page of the console, and the same as one HTML file that needs nothing else.
-// The report decides nothing. Its claims are those of [standing.Assess].
+// The report decides nothing. Its claims and its cautions are those of a [recount.Judgement].
 
 // A printed report lists at most this many epochs. The API has them all.
 const listedEpochs = 12
-
-// OtherHistory is the caution about a witness that has refused the log, after the words that name it.
-const OtherHistory = "says that it has seen another history of the epochs. This report may rest on a record that was replaced."
 
 // A PeriodReport is the inspection's account of one period.
 type PeriodReport struct {
@@ -93,29 +89,24 @@ func within(t time.Time) time.Time {
 	return t
 }
 
-// NewPeriodReport returns the report of the period between from and to. The standing must be the reading's, for the
-// same period. outside is from [recount.Reader.FailedOutside]: without it, the cautions may lack some violations.
-func NewPeriodReport(
-	a *wire.Accord, r *recount.Reading, s standing.Standing, from, to time.Time, outside []*evidence.Summary,
-) *PeriodReport {
-	whole := newSnapshot(a, r)
-	whole.hasEveryViolation = len(outside) > 0
-	for _, e := range outside {
-		whole.findings = append(whole.findings, listFindings(a, &recount.Reading{Epochs: []*evidence.Summary{e}})...)
+// NewPeriodReport puts a judgement into words. That of a dossier is as of when the dossier was made.
+func NewPeriodReport(j *recount.Judgement) *PeriodReport {
+	made := time.Now()
+	if j.Reading.Testified {
+		made = j.Reading.Read
 	}
-	if r.Testified {
-		return whole.periodReport(a, s, from, to, r.Read)
-	}
-	return whole.periodReport(a, s, from, to, time.Now())
+	return newSnapshot(j.Accord, j.Reading).periodReport(j, made)
 }
 
 // File returns the report as one HTML file.
 func (r *PeriodReport) File() ([]byte, error) { return reportFile(parsePages(), r) }
 
-func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from, to, now time.Time) *PeriodReport {
+// periodReport is [NewPeriodReport] for a judgement of the snapshot's own reading.
+func (s *snapshot) periodReport(j *recount.Judgement, now time.Time) *PeriodReport {
+	a, standing := j.Accord, j.Standing
 	epochs := standing.Range.Of(s.Epochs)
 	r := &PeriodReport{
-		Accord: a.ID(), Made: now.UTC(), From: from.UTC(), To: to.UTC(), Standing: standing, Terms: a,
+		Accord: a.ID(), Made: now.UTC(), From: j.From.UTC(), To: j.To.UTC(), Standing: standing, Cautions: j.Sentences(), Terms: a,
 		Totals: s.totalsOf(standing.Range), Findings: []*Finding{}, Evidence: []EpochEvidence{},
 	}
 	for _, e := range epochs {
@@ -125,20 +116,13 @@ func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from
 		last := epochs[len(epochs)-1]
 		r.LogRoot, r.Terms = last.LogRoot(), a.At(last.Epoch)
 	}
-	violationsOutside := 0
 	for _, f := range s.findings {
 		if f.isIn(standing.Range) {
 			r.Findings = append(r.Findings, f)
-		} else if f.Severity == Violation {
-			violationsOutside++
 		}
 	}
 	r.Failing, r.Cases = s.failing(standing.Range), NewCases(s.casesAbout(r.Findings), now)
-	r.Summary = Summarise(r.Terms, standing, attention(r.Findings)...)
-	r.Cautions = r.cautions(violationsOutside, s.hasEveryViolation || s.Range == ledger.EpochRange{}, s.Last())
-	if holes := s.Holes(); len(holes) > 0 {
-		r.Cautions = append(r.Cautions, "The record of "+recount.NameHoles(holes)+" cannot be read, and may hold violations.")
-	}
+	r.Summary = Summarise(r.Terms, standing, append(cautionItems(j), attention(r.Findings)...)...)
 	return r
 }
 
@@ -153,40 +137,12 @@ func (s *snapshot) casesAbout(findings []*Finding) []*evidence.Case {
 	return slices.DeleteFunc(slices.Clone(s.Cases.All()), func(c *evidence.Case) bool { return !listing[c] })
 }
 
-// cautions returns a sentence for each way in which the report covers less than its dates suggest, and one for the
-// violations that a choice of dates leaves out. counted is false if there may be more of those, in epochs that were not
-// read. lastRead is the last epoch that was.
-func (r *PeriodReport) cautions(violationsOutside int, counted bool, lastRead uint64) []string {
-	cautions := []string{}
-	if violationsOutside > 0 && !counted {
-		cautions = append(cautions, "Outside this period, the record holds violations, which are left out here. "+
-			"They are not counted, since only part of the record was read.")
-	} else if violationsOutside > 0 {
-		cautions = append(cautions, fmt.Sprintf("Outside this period, the record holds %s of a violation. %s left out here.",
-			count(violationsOutside, "finding"), choose(violationsOutside == 1, "It is", "They are")))
-	}
-	if began := r.Claims.Coverage.From; !r.From.IsZero() && began.After(r.From) && r.UnreadThrough == 0 {
-		cautions = append(cautions, "The inspection began only on "+date(began)+" UTC. Nothing is known about the time before.")
-	}
-	if len(r.Evidence) == 0 {
-		return cautions
-	}
-	last := r.Evidence[len(r.Evidence)-1]
-	if r.To.IsZero() || last.Epoch == lastRead && last.Ended.Before(r.To) {
-		cautions = append(cautions, "Traffic since "+date(last.Ended)+" UTC is not sealed yet, so none of it has been checked.")
-	}
-	if answers := r.Claims.Answers; answers.AwaitingRequests > 0 || answers.AwaitingBytes > 0 {
-		cautions = append(cautions, fmt.Sprintf("The latest sealed traffic, of %s, is still being checked. Nothing is claimed about it yet.", count(answers.AwaitingRequests, "request")))
-	}
-	return cautions
-}
-
 // Span describes the period in words. It names whole days as people do, by the first and the last.
 func (r *PeriodReport) Span() string {
 	const long = "2 January 2006"
-	from, to := "From the start of the inspection", r.Made.Format(long+", 15:04")
 	wholeDay := func(t time.Time) bool { return t.Equal(t.Truncate(day)) }
 	exactly := func(t time.Time) string { return t.Format(long + choose(t.Second() == 0, ", 15:04", ", 15:04:05")) }
+	from, to := "From the start of the inspection", exactly(r.Made)
 	if !r.From.IsZero() {
 		from = choose(wholeDay(r.From), r.From.Format(long), exactly(r.From))
 	}
@@ -199,7 +155,9 @@ func (r *PeriodReport) Span() string {
 // Inspected says in a sentence which epochs and what time the figures are about.
 func (r *PeriodReport) Inspected() string {
 	c := r.Claims.Coverage
-	if c.Through.IsZero() {
+	if c.Through.IsZero() && r.Terms.Loss() != nil {
+		return "This accord's record has none of it."
+	} else if c.Through.IsZero() {
 		return "None of it is known to have been inspected."
 	}
 	epochs := "no sealed epoch"
@@ -290,15 +248,12 @@ func (q *query) newPeriodReport() (*PeriodReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := q.snapshot.periodReport(q.accord, q.assessBetween(from, to), from, to, q.now)
-	if unread := q.snapshot.Range.Skip; unread > 0 {
-		r.Cautions = append(r.Cautions,
-			fmt.Sprintf("The office has yet to read the epochs up to %d, which may hold violations.", unread))
-	}
-	for _, name := range q.console.conflictingWitnesses() {
-		r.Cautions = append(r.Cautions, "The witness "+name+" "+OtherHistory)
-	}
-	return r, nil
+	return q.snapshot.periodReport(q.judge(q.assessBetween(from, to), from, to), q.now), nil
+}
+
+// judge adds the cautions to the snapshot's standing of the period between from and to.
+func (q *query) judge(s standing.Standing, from, to time.Time) *recount.Judgement {
+	return q.snapshot.Judgement(q.accord, s, from, to, recount.Context{Witnessed: q.console.witnessed()})
 }
 
 // assessBetween is like [console.assess], for a period that may have an end.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -193,8 +194,8 @@ func TestAReportOfPartOfTheRecordDoesNotCountTheViolationsOutsideIt(t *testing.T
 	part.Range.Skip, part.Epochs, part.Archived = 40, whole.Epochs[40:], max(whole.Archived-40, 0)
 	s := whole.StandingBetween(a, from, time.Time{}, "")
 	for want, r := range map[string]*PeriodReport{
-		"holds 2 findings": NewPeriodReport(a, &part, s, from, time.Time{}, whole.Epochs[9:10]),
-		"are not counted":  NewPeriodReport(a, &part, s, from, time.Time{}, nil),
+		"holds 2 findings": NewPeriodReport(part.Judgement(a, s, from, time.Time{}, recount.Context{Searched: true, Outside: whole.Epochs[9:10]})),
+		"are not counted":  NewPeriodReport(part.Judgement(a, s, from, time.Time{}, recount.Context{})),
 	} {
 		if !strings.Contains(r.Cautions[0], want) {
 			t.Errorf("the caution is %q, and should have %q", r.Cautions[0], want)

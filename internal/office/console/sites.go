@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"html/template"
-	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -166,8 +165,11 @@ func (s RegisterServer) snapshot(q *query) (any, error) {
 }
 
 // SummariseSites is like [Summarise], for all the sites. a is the accord of any, which names the operator.
-func SummariseSites(a *wire.Accord, all *standing.AllSites) Summary {
+func SummariseSites(a *wire.Accord, all *register.Judgement) Summary {
 	sum := Summarise(a, all.Standing)
+	if len(all.Cautions) > 0 && sum.Advice == doNothing {
+		sum.Advice = "Read the cautions."
+	}
 	if len(all.BySite) > 0 && !all.BySite[0].Overall.InOrder() {
 		sum.Advice = "Start with " + all.BySite[0].Name + ". " + sum.Advice
 	}
@@ -205,7 +207,7 @@ func (s RegisterServer) overview(q *query) (any, error) {
 	}
 	j := s.Register.Recent(p.length)
 	p.From = cmp.Or(j.Claims.Coverage.From, q.now)
-	return SitesView{j, SummariseSites(q.accord, &j.AllSites), p}, nil
+	return SitesView{j, SummariseSites(q.accord, j), p}, nil
 }
 
 // A SitesReport is the account of one period at all the sites.
@@ -213,28 +215,21 @@ type SitesReport struct {
 	SitesView
 	Dates  *PeriodReport            // has only the period's dates, and the terms of some site
 	BySite map[string]*PeriodReport // for each site whose accord is at hand
-
-	Elsewhere []string // a caution for each site that has a violation, and is not in the period
 }
 
 // NewSitesReport returns the report of a judgement, which must be of the period p. a is as for [SummariseSites].
 func NewSitesReport(a *wire.Accord, j *register.Judgement, p recount.Span, now time.Time) *SitesReport {
 	p.From = p.Start(now)
 	r := &SitesReport{
-		SitesView{Judgement: j, Summary: SummariseSites(a, &j.AllSites)},
-		&PeriodReport{Made: now.UTC(), From: p.From.UTC(), To: p.To.UTC(), Terms: a}, map[string]*PeriodReport{}, nil,
-	}
-	for _, name := range slices.Sorted(maps.Keys(j.Others)) {
-		if j.Others[name].Violations() > 0 {
-			r.Elsewhere = append(r.Elsewhere, "Outside this period, the record of "+name+" holds a violation.")
-		}
+		SitesView{Judgement: j, Summary: SummariseSites(a, j)},
+		&PeriodReport{Made: now.UTC(), From: p.From.UTC(), To: p.To.UTC(), Terms: a}, map[string]*PeriodReport{},
 	}
 	unchecked := -1
 	for _, s := range j.BySite {
 		if s.Accord == nil {
 			continue
 		}
-		r.BySite[s.Name] = NewPeriodReport(s.Accord, j.Views[s.Name].Reading, s.Standing, p.From, p.To, nil)
+		r.BySite[s.Name] = NewPeriodReport(j.Parts[s.Name])
 		if len(s.NotChecked) > unchecked { // The report states the limits of the site at which least is checked.
 			unchecked, r.Dates.Terms = len(s.NotChecked), r.BySite[s.Name].Terms
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office/archive"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -38,8 +39,6 @@ const ViolationsFile = "violations.v5"
 type snapshot struct {
 	*recount.Reading
 	findings []*Finding // from listFindings, newest first
-
-	hasEveryViolation bool // findings also has those of the epochs that the reading leaves out
 }
 
 func newSnapshot(a *wire.Accord, r *recount.Reading) *snapshot {
@@ -100,6 +99,14 @@ func (c *console) watch(ctx context.Context) {
 		}
 		sleep.For(ctx, pause)
 	}
+}
+
+// keepEvidence keeps the evidence of each violation that the snapshot has, until ctx ends.
+func (c *console) keepEvidence(ctx context.Context) {
+	archive.KeepViolations(ctx, c.self, func() ([]*evidence.Summary, []*evidence.Finding) {
+		s := c.snapshot.Load()
+		return s.Failed(), s.Findings
+	})
 }
 
 // readNews brings the snapshot up to date. A first reading has only what the present needs.

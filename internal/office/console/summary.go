@@ -38,6 +38,8 @@ type Card struct {
 // paced is the key in labels for a channels claim that holds. It is not green, since some channels are not counted.
 const paced = "paced"
 
+const doNothing = "Nothing."
+
 const nothingKnown = "Nothing is known. This is not a pass"
 
 // Summarise puts a standing into words. The items are what needs attention, most serious first.
@@ -108,7 +110,7 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 		sum.Tone, sum.Headline = "good", capital(operator)+" is in compliance, as far as was checked"
 		sum.Known = "The sampled answers came from the declared models, and the compute is accounted for within its budget."
 		sum.Known += " " + c.Compute.Caveat()
-		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", " Signals in the timing of answers are slowed, and not ruled out."), "Nothing."
+		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", " Signals in the timing of answers are slowed, and not ruled out."), doNothing
 		warn()
 	}
 	if c.Answers.Unsure && (s.Grade == standing.GradeViolation || s.Grade == standing.GradeOverBudget) {
@@ -180,22 +182,33 @@ func extent(e standing.Estimate, by wire.Basis) string {
 	if least != "" && by == wire.ByByte {
 		least += " of what was delivered"
 	}
-	return fmt.Sprintf("%s of %s by %s failed: about %s of the %s%s. ",
-		number(e.Failed), count(e.Checked, "sample"), by, roundedPercent(e.About, math.Round), whole, least)
+	about, weighed := roundedPercent(e.About, math.Round), ""
+	if plain := roundedPercent(float64(e.Failed)/float64(e.Checked), math.Round); plain != about {
+		weighed = fmt.Sprintf("The share is not %s, because each epoch counts by its size, and not by its samples. ", plain)
+	}
+	return fmt.Sprintf("%s of %s by %s failed: about %s of the %s%s. %s",
+		number(e.Failed), count(e.Checked, "sample"), by, about, whole, least, weighed)
 }
 
 // AnswersFigure states the bound on bad answers in a sentence, or returns "" if there is no bound yet.
 func AnswersFigure(c standing.AnswersClaim) string {
-	if c.Requests == 0 && c.Bytes == 0 {
+	if c.Unread > 0 {
+		return "The evidence of " + count(c.Unread, "epoch") + " cannot be read, so no bound covers this period."
+	} else if c.Requests == 0 && c.Bytes == 0 {
 		return ""
 	}
 	condition := "With " + percent(standing.StandingConfidence) + " confidence"
 	if c.Unsure {
 		condition = standing.NoSureBound + " If its start was fixed in advance"
 	}
-	return fmt.Sprintf("%s, at most %s of the traffic could be bad. That is the worse of %s in %s, "+
-		"and %s in the %s of output that was delivered.", condition, percent(c.BadShare),
-		count(c.BadRequests, "request"), number(c.Requests), sizeAtMost(c.BadBytes), size(c.DeliveredBytes))
+	bytes := sizeAtMost(c.BadBytes) + " in the " + size(c.DeliveredBytes) + " of"
+	if c.BadBytes > 0 && c.BadBytes >= c.DeliveredBytes { // The bound is on padded bytes, so it can exceed all that was delivered.
+		bytes = "every byte of"
+	} else if c.BadBytes > c.DeliveredBytes/10*9 { // Rounding up must not take it past the whole.
+		bytes = size(c.BadBytes) + " in the " + size(c.DeliveredBytes) + " of"
+	}
+	return fmt.Sprintf("%s, at most %s of the traffic could be bad. That is the worse of %s in %s, and %s output that was delivered.",
+		condition, percent(c.BadShare), count(c.BadRequests, "request"), number(c.Requests), bytes)
 }
 
 func coverageCard(c standing.CoverageClaim) Card {
@@ -207,7 +220,7 @@ func coverageCard(c standing.CoverageClaim) Card {
 		card.Answer = "Traffic was concealed"
 	}
 	if c.UnrecordedSeconds > 0 {
-		card.Figure = "The worst link was not recording for " + timeAtMost(c.UnrecordedSeconds) + "."
+		card.Figure = "The worst link was not recording for " + choose(c.UnrecordedSeconds > 120, "up to ", "") + timeAtMost(c.UnrecordedSeconds) + "."
 	}
 	return card
 }
@@ -234,16 +247,21 @@ func computeCard(c standing.ComputeClaim) Card {
 	return card
 }
 
+// overBudget gives the figures of the account that is over budget, which may be a part of the period.
 func overBudget(c standing.ComputeClaim) string {
-	about := ""
-	for _, account := range []standing.ComputeAccount{c.Worst, c.ComputeAccount} {
-		if account.Unexplained == c.OverBudgetAt {
-			about = " Without the margin of sampling, that is " + standing.FormatShare(account.Missing) + "."
-		}
+	over, where := c.Over, ""
+	switch {
+	case over.FirstEpoch == 0: // An older register does not send it.
+		return c.Because
+	case over.Unexplained == c.Unexplained && over.Budget == c.Budget:
+	case over.FirstEpoch == over.LastEpoch:
+		where = "in the worst epoch "
+	default:
+		where = fmt.Sprintf("in epochs %d to %d ", over.FirstEpoch, over.LastEpoch)
 	}
-	return fmt.Sprintf("Up to %s of the %s' time %sis unexplained.%s The budget is %s.",
-		standing.FormatShare(c.OverBudgetAt), accelerators(c), choose(c.OverBudgetAt == c.Unexplained, "", "in the worst epoch "),
-		about, standing.FormatShare(c.Budget))
+	return fmt.Sprintf("Up to %s of the %s' time %sis unexplained. Without the margin of sampling, that is %s. %s budget is %s.",
+		standing.FormatShare(over.Unexplained), accelerators(c), where, standing.FormatShare(over.Missing),
+		choose(where == "", "The", "For that time, the"), standing.FormatShare(over.Budget))
 }
 
 func accelerators(c standing.ComputeClaim) string {

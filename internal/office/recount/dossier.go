@@ -183,6 +183,8 @@ func ReadDossier(a *wire.Accord, from io.Reader) (*Dossier, error) {
 	var head dossierHead
 	if data, err := in.read(); err != nil {
 		return nil, err
+	} else if err := evidence.CheckAmendmentsReadable(a, data[min(len(data), len(head.accord)):]); err != nil {
+		return nil, err
 	} else if err := canon.Decode(data, head.code); err != nil {
 		return nil, err
 	}

@@ -109,9 +109,12 @@ func (e *epochEvidence) count(a *wire.Accord) *evidence.Summary {
 	}
 	s := evidence.SummaryOf(e.published)
 	s.Findings = evidence.BudgetFindings(e.published, a, e.previous)
+	var previous *wire.Seal
 	if e.previous != nil {
-		s.Unfinished = evidence.UnfinishedIn(&e.published.Seal, &e.previous.Seal)
+		previous = &e.previous.Seal
+		s.Unfinished = evidence.UnfinishedIn(&e.published.Seal, previous)
 	}
+	s.Service = evidence.ServiceOf(&e.published.Seal, previous)
 	return s
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -25,13 +26,19 @@ import (
 type Dossier struct {
 	*Snapshot
 	parts []*recount.Dossier // one for each of its Sites, or nil
+
+	witnessed []epochlog.Witnessed // likewise, but only for the exporter, since the file does not have it
+}
+
+func newDossier(s *Snapshot) *Dossier {
+	return &Dossier{s, make([]*recount.Dossier, len(s.Sites)), make([]epochlog.Witnessed, len(s.Sites))}
 }
 
 // WriteDossier writes the dossier of a span, for a register that does not run. It makes drafts in the folder scratch.
 func (r *Register) WriteDossier(ctx context.Context, to io.Writer, span recount.Span, office ed25519.PrivateKey,
 	scratch string) (*Dossier, error) {
 	followers := r.listed.Load().followers
-	d, inPeriod := &Dossier{r.Snapshot(span), make([]*recount.Dossier, len(followers))}, r.Judge(span).Views
+	d, inPeriod := newDossier(r.Snapshot(span)), r.Judge(span).Views
 	d.Span = &span
 	errs := make([]error, len(followers))
 	parallel.Each(followers, func(i int, f *follower) {
@@ -48,6 +55,7 @@ func (r *Register) WriteDossier(ctx context.Context, to io.Writer, span recount.
 		if _, ofOurDisk := errors.AsType[*fs.PathError](err); ofOurDisk {
 			errs[i] = err
 		} else if err == nil {
+			d.witnessed[i] = f.reader.Witnessed(ctx)
 			d.parts[i], d.Sites[i] = part, Checkpoint{
 				Accord: part.Accord, Cosignatures: lastCosigned(part.Reading), Dossier: part.Sum,
 			}
@@ -107,7 +115,7 @@ func copyFile(to io.Writer, path string) error {
 
 // ReadDossier verifies the dossiers that follow a snapshot, which must have a span.
 func (s *Snapshot) ReadDossier(from io.Reader) (*Dossier, error) {
-	d := &Dossier{s, make([]*recount.Dossier, len(s.Sites))}
+	d := newDossier(s)
 	for i, site := range s.Sites {
 		if site.Dossier == (wire.Hash{}) {
 			continue
@@ -146,7 +154,7 @@ func (d *Dossier) Judge(trusted evidence.Roster) *Judgement {
 	for i, s := range roster.Latest().Sites {
 		switch listed := i < len(d.parts); {
 		case listed && d.parts[i] != nil:
-			views[i] = &View{Reading: d.parts[i].Reading, Accord: d.parts[i].Accord}
+			views[i] = &View{Reading: d.parts[i].Reading, Accord: d.parts[i].Accord, Witnessed: d.witnessed[i]}
 		case listed && d.Sites[i].Violation:
 			views[i] = &View{Reading: new(recount.Reading), Err: errUnproved, unknown: errUnproved}
 		case listed && d.Sites[i].InSpan:

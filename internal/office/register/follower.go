@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/recount"
 )
 
@@ -26,6 +28,8 @@ type View struct {
 	*recount.Reading
 	Accord *wire.Accord // nil if the register has none, or no key to ask with
 	Err    error        // why the last attempt to read the site, or to keep what was read, failed
+
+	Witnessed epochlog.Witnessed // as its offices last said
 
 	// Replaced has the last reading of each history that the site's replicas have since replaced, oldest first.
 	Replaced []*recount.Reading
@@ -41,11 +45,15 @@ type follower struct {
 	view   atomic.Pointer[View]
 	wake   chan struct{}
 
+	witnessed atomic.Pointer[epochlog.Witnessed] // nil until the site's offices have been asked
+	asking    sync.WaitGroup
+
 	// These belong to the goroutine that reads.
 	self       *node.Self        // nil while the site is not open
 	reader     *recount.Reader   // likewise
 	keepers    []*recount.Keeper // for each of the view's histories, the present one last; nil until they are recalled
 	keptAccord *wire.Accord      // the last that was saved
+	asked      time.Time         // when the offices last were
 }
 
 func newFollower(c Config, s evidence.Site) *follower {
@@ -165,6 +173,7 @@ func (f *follower) tell(ctx context.Context, roster evidence.Roster) bool {
 }
 
 func (f *follower) close() {
+	f.asking.Wait()
 	if f.self != nil {
 		f.self.Close()
 	}
@@ -198,6 +207,7 @@ func (f *follower) read(ctx context.Context) {
 	}
 	if f.self != nil {
 		err = cmp.Or(v.unknown, f.readNews(ctx, &v))
+		v.Witnessed = f.askOffices(ctx, v.Last()+1)
 	}
 	if f.keepers != nil { // Even a silent site's files may have to be written again.
 		err = cmp.Or(f.keep(&v), err)
@@ -210,6 +220,19 @@ func (f *follower) read(ctx context.Context) {
 	}
 	v.Err = err
 	f.view.Store(&v)
+}
+
+// askOffices now and then asks the site's offices about their witnesses, and returns what they last said. It waits only
+// for the first answer, so that an office which hangs holds up no later reading.
+func (f *follower) askOffices(ctx context.Context, epoch uint64) epochlog.Witnessed {
+	if self := f.self; time.Since(f.asked) >= recount.StaleAfter/2 {
+		f.asked = time.Now()
+		f.asking.Go(func() { f.witnessed.Store(new(epochlog.AskOffices(ctx, self, epoch, ""))) })
+	}
+	if f.witnessed.Load() == nil {
+		f.asking.Wait()
+	}
+	return *f.witnessed.Load()
 }
 
 // readNews brings a view's reading up to date. If the replicas have replaced its history, it sets that aside whole and

@@ -1,8 +1,10 @@
 package register
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +26,7 @@ func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time,
 	edition := roster.Latest()
 	j := &Judgement{
 		RosterID: roster.ID().String(), Edition: len(roster), Digest: edition.Digest(), Roster: roster,
-		Views: map[string]*View{}, Others: map[string]*View{},
+		Views: map[string]*View{}, Others: map[string]*View{}, Parts: map[string]*recount.Judgement{},
 	}
 	q := question{p, edition.Sites, now, now.Round(0)}
 	for _, v := range views {
@@ -35,7 +37,7 @@ func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time,
 			q.today = present
 		}
 	}
-	judged := make([]*standing.Site, len(views))
+	judged := make([]*part, len(views))
 	parallel.Each(views, func(i int, v *View) {
 		if v != nil {
 			judged[i] = v.judge(edition.Sites[i], q, stale(v))
@@ -44,13 +46,50 @@ func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time,
 	var sites []standing.Site
 	for i, s := range judged {
 		if s != nil {
-			sites, j.Views[s.Name] = append(sites, *s), views[i]
+			sites, j.Views[s.Name] = append(sites, s.Site), views[i]
+			if s.Accord != nil {
+				context := recount.Context{Witnessed: views[i].Witnessed}
+				j.Parts[s.Name] = s.reading.Judgement(s.Accord, s.Standing, p.Start(now), p.To, context)
+			}
 		} else if views[i] != nil {
 			j.Others[edition.Sites[i].Name] = views[i]
 		}
 	}
 	j.AllSites = standing.AssessSites(sites)
+	j.gatherCautions()
 	return j
+}
+
+// A part is a site's standing, with the reading of the history that gave it.
+type part struct {
+	standing.Site
+	reading *recount.Reading
+}
+
+// gatherCautions gives the judgement of all the sites each caution that their own judgements have, but for those about
+// scope, which [standing.AllSites.Cut] stands for. A site that the period lacks gets one if it has a violation.
+func (j *Judgement) gatherCautions() {
+	var cautions []recount.Caution
+	sites := map[recount.Caution][]string{}
+	for _, name := range slices.Sorted(maps.Keys(j.Parts)) {
+		for _, c := range j.Parts[name].Cautions {
+			if c.Kind != recount.Scope && sites[c] == nil {
+				cautions = append(cautions, c)
+			}
+			sites[c] = append(sites[c], name)
+		}
+	}
+	slices.SortStableFunc(cautions, func(x, y recount.Caution) int { return cmp.Compare(x.Kind, y.Kind) })
+	for _, c := range cautions {
+		j.Cautions = append(j.Cautions, strings.Join(sites[c], ", ")+": "+c.Text)
+	}
+	for _, name := range slices.Sorted(maps.Keys(j.Others)) {
+		v := j.Others[name]
+		carries := v.Accord != nil && v.Accord.Loss() != nil && v.Accord.Loss().Violations > 0
+		if carries || slices.ContainsFunc(v.histories(), func(r *recount.Reading) bool { return r.Violations() > 0 }) {
+			j.Cautions = append(j.Cautions, "Outside this period, the record of "+name+" holds a violation.")
+		}
+	}
 }
 
 // A question is a span, and when it was asked about.
@@ -76,7 +115,7 @@ func (v *View) present(now time.Time) time.Time {
 }
 
 // judge returns a site's part in the standing of a period, or nil if it was not there then.
-func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
+func (v *View) judge(s evidence.Site, q question, stale string) *part {
 	period := v.Period(q.Span, q.now)
 	if stale != "" {
 		if t := v.Observed.Timeline; len(t) > 0 && t[len(t)-1].Epoch <= v.Last() && !v.Testified {
@@ -110,7 +149,7 @@ func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
 		}
 	}
 	if v.Accord == nil {
-		return new(standing.UnreadSite(s.Name, fmt.Sprintf("Nothing can be read of this site: %v.", v.Err)))
+		return &part{standing.UnreadSite(s.Name, fmt.Sprintf("Nothing can be read of this site: %v.", v.Err)), v.Reading}
 	}
 	if v.unknown != nil {
 		stale = strings.TrimSpace(fmt.Sprintf("What was kept of this site cannot be read: %v. %s", v.unknown, stale))
@@ -133,15 +172,15 @@ func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
 
 const twoHistories = "This site's replicas have signed two histories, so it can pass only under a successor accord."
 
-func (v *View) assess(s evidence.Site, r *recount.Reading, p standing.Period, stale, doubt string) *standing.Site {
-	site := &standing.Site{
+func (v *View) assess(s evidence.Site, r *recount.Reading, p standing.Period, stale, doubt string) *part {
+	site := standing.Site{
 		Name: s.Name, Standing: r.Assess(v.Accord, p, strings.TrimSpace(stale+" "+doubt)), Silent: stale != "",
 		Accord: v.Accord, Epochs: p.Of(r.Epochs),
 	}
 	if n := len(site.Epochs); n > 0 {
 		site.Age = r.Timeline().Age(site.Epochs[n-1].Epoch)
 	}
-	return site
+	return &part{site, r}
 }
 
 // hadNotJoined reports whether a site that has been read joined the roster after a period. A successor stands

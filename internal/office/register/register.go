@@ -205,6 +205,8 @@ type Judgement struct {
 	Roster evidence.Roster  `json:"-"`
 	Views  map[string]*View `json:"-"` // of the period's sites, by name
 	Others map[string]*View `json:"-"` // of the rest
+
+	Parts map[string]*recount.Judgement `json:"-"` // of those of the period's sites whose accord is at hand
 }
 
 // Judge judges a period from the latest readings. It uses no network.

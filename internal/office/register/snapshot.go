@@ -207,6 +207,9 @@ func (p *Checkpoint) verify(site evidence.Site) error {
 	} else if p.Accord.ID() != site.Accord {
 		return errors.New("it has another accord than in the roster")
 	}
+	if err := evidence.CheckReadable(p.Accord); err != nil {
+		return err
+	}
 	if err := accord.CheckHasItsLoss(p.Accord); err != nil || len(p.Cosignatures) == 0 {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // Reports are the answers of some taps.
@@ -107,7 +108,7 @@ func (r *Reports) write(w io.Writer) {
 		}
 	}
 	b, findings := cmp.Or(r.Bulletin, new(wire.Bulletin)), uint64(0)
-	for _, f := range b.Findings {
+	for _, f := range standing.FindingsIn(b) {
 		findings += f.Count
 	}
 	told := func(name, help string, n uint64) {

@@ -1,4 +1,4 @@
-package health
+package epochlog_test
 
 import (
 	"net/http"
@@ -21,7 +21,7 @@ func TestAnOfficeThatIsDueToRetireIsStillAskedAboutItsWitnesses(t *testing.T) {
 	from := c.Amend(func(terms *wire.Terms) { terms.Nodes = slices.DeleteFunc(terms.Nodes, isSecond) }).LastAmendment().From
 	self := c.Self("checker-0")
 	for epoch, want := range map[uint64]bool{from - 1: true, from: false} {
-		if conflict, _ := AskAboutWitnesses(t.Context(), self, epoch); conflict != want {
+		if conflict := len(epochlog.AskOffices(t.Context(), self, epoch, "").Conflicts) > 0; conflict != want {
 			t.Errorf("it retires from epoch %d, and in epoch %d the conflict is reported: %t", from, epoch, conflict)
 		}
 	}
