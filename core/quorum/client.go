@@ -391,7 +391,7 @@ func Verified[T any, F fact[T]](ctx context.Context, c *Client, r replicapb.Repl
 	return facts, nil
 }
 
-// streamLimit returns more bytes than any bundle can have under a policy, so that a liar cannot fill a reader's memory with
+// streamLimit returns more bytes than an ordinary bundle can have under a policy, so that a liar cannot fill a reader's memory with
 // an endless stream. A challenge takes under 3 kB. A very long epoch has 64 times the policy's samples of its answers, and as
 // many of its credit.
 func streamLimit(p wire.Policy) int64 {
@@ -407,7 +407,13 @@ func (c *Client) ReadEpoch(ctx context.Context, open epochStream, request *repli
 	limit := streamLimit(c.Self.Accord().InForce(request.Epoch).Policy)
 	stream, err := open(ctx, request)
 	var all []byte
-	for err == nil {
+	for raised := false; err == nil; {
+		if int64(len(all)) > limit && !raised { // A long epoch can have more samples still, which its seal proves.
+			raised = true
+			if p, err := c.Seal(ctx, request.Epoch); err == nil {
+				limit += 3 << 10 * int64(p.Seal.SampleCount(c.Self.Accord()))
+			}
+		}
 		if int64(len(all)) > limit {
 			return nil, fmt.Errorf("a replica sent more than %d bytes for epoch %d", limit, request.Epoch)
 		}

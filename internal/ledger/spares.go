@@ -27,8 +27,8 @@ const (
 )
 
 // Spares are an office's or a checker's copies of recent facts, as [evidence.NeedsSpare] chooses them. Replicas that
-// were restored to a moment after their last seal get them back, whoever wrote them. A replica confirms an order, a case
-// or a note only once it hears that such copies are synced. It is safe for concurrent use.
+// were restored to a moment after their last seal get them back, whoever wrote them. A replica shows or confirms such a
+// fact only once it hears that a copy is synced. It is safe for concurrent use.
 type Spares struct {
 	self    *node.Self
 	changed chan struct{}
@@ -57,7 +57,7 @@ func RunMemory(ctx context.Context, self *node.Self, memory *quorum.Memory, remi
 	saved, _ := self.Load(sparesFile) // Other nodes have them too.
 	if canon.Decode(saved, facts.code) == nil {
 		for _, data := range facts {
-			if f, err := evidence.ParseFact(data); err == nil {
+			if f, _, err := evidence.ParseSpare(data); err == nil {
 				s.kept = append(s.kept, spare{data: data, audited: evidence.AuditedEpoch(f)})
 			}
 		}
@@ -190,17 +190,14 @@ func (s *Spares) exchange(
 	return reply, err
 }
 
-// take keeps the valid facts of a replica's listing. Each replaces that replica's earlier version.
+// take keeps the facts of a replica's listing. Each replaces that replica's earlier version.
+//
+// It verifies none, since this node may not have heard of their signers' keys yet. The replicas do when they take one back.
 func (s *Spares) take(replica string, listed *pb.Spares) {
 	var news []spare
 	for _, data := range listed.Facts[:min(len(listed.Facts), quorum.MaxBatch)] {
-		f, err := evidence.ParseFact(data)
-		if err != nil || len(data) > evidence.MaxPageBytes {
-			continue
-		}
-		audited := evidence.AuditedEpoch(f)
-		if (audited > 0 || evidence.NeedsSpare(f)) && f.Verify(s.self.Accord()) == nil {
-			news = append(news, spare{from: replica, key: f.Key(), data: data, audited: audited, leaves: roomLeftBy(f)})
+		if f, _, err := evidence.ParseSpare(data); err == nil && len(data) <= evidence.MaxPageBytes {
+			news = append(news, spare{from: replica, key: spareKey(f), data: data, audited: evidence.AuditedEpoch(f), leaves: roomLeftBy(f)})
 		}
 	}
 	s.mu.Lock()
@@ -228,10 +225,20 @@ func (s *Spares) take(replica string, listed *pb.Spares) {
 	}
 }
 
+// spareKey returns the same for facts of which only the latest is needed.
+func spareKey(f wire.Fact) string {
+	if _, ok := f.(*wire.Published); ok { // Its root covers the earlier ones.
+		return f.Kind()
+	}
+	return f.Key()
+}
+
 // roomLeftBy returns how much of spareBytes a fact must leave to more important ones.
 func roomLeftBy(f wire.Fact) int {
 	if v, ok := f.(*evidence.Vote); ok && v.Reason == evidence.Replayed {
 		return spareBytes / 2
+	} else if c, ok := f.(*evidence.Certificate); ok && c.Slot.Matter == evidence.Archive {
+		return spareBytes / 4
 	} else if evidence.AuditedEpoch(f) > 0 {
 		return spareBytes / 8
 	}

@@ -60,7 +60,7 @@ func (s *service) Incidents(ctx context.Context, req *pb.Cursor) (*pb.Facts, err
 	read := func(ctx context.Context) (rules.State, error) {
 		state, err := s.evidenceOf(1, math.MaxUint64)(ctx)
 		if err == nil && !ledger.AsksForSavedOnly(ctx) {
-			err = s.guard.awaitCopies(ctx, recovery.Show, state.RevisionOfExhibits())
+			err = s.guard.awaitCopies(ctx, recovery.Accuse, state.RevisionOfExhibits())
 		}
 		return state, err
 	}

@@ -37,6 +37,7 @@ type guard struct {
 	*base
 	heard    atomic.Pointer[hearing] // replaced at a cold start
 	bookmark atomic.Pointer[bookmark]
+	shown    atomic.Uint64                 // a revision up to which an office or a checker has had copies
 	freed    atomic.Pointer[evidence.Slot] // see [guard.checkMayDecide]
 
 	exposed      sync.Map      // the lanes whose taps have said, since the last bookmark, that their disks are failing

@@ -146,7 +146,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 		reply.Bookmark = last.signed
 		reply.Hurry = (word.Holds < state.Pledged() || word.Holds == 0) && caller.Role != wire.Tap
 	}
-	reply.Hurry = reply.Hurry || len(reply.Spares.GetFacts()) > 0
+	reply.Hurry = reply.Hurry || s.isAwaited(req.Spares, reply.Spares)
 	return reply, nil
 }
 

@@ -108,7 +108,7 @@ func (s *service) evidenceOf(first, last uint64) reading {
 			return state, fmt.Errorf("%w: %w", rules.ErrNotYet, err)
 		}
 		state = s.archiver.awaitEndings(ctx, state, first, last)
-		return state, s.copier.spread(ctx, state)
+		return state, s.copier.show(ctx, state)
 	}
 }
 
@@ -186,7 +186,7 @@ func (s *service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progre
 	// Most new facts do not change the status, and need not be spread for it.
 	status := s.timeless(state)
 	if shown := s.shown.Load(); shown == nil || *shown != status {
-		if err := s.copier.spread(ctx, state); err != nil {
+		if err := s.copier.show(ctx, state); err != nil {
 			return nil, toStatus(err)
 		}
 		s.shown.Store(&status)
@@ -229,7 +229,7 @@ func (s *service) Amendments(ctx context.Context, caller *pb.AccordVersion) (*pb
 }
 
 func (s *service) Archived(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
-	return answerNow(ctx, s.copier.fresh, func(state rules.State) (*pb.Facts, error) {
+	return answerNow(ctx, s.copier.read, func(state rules.State) (*pb.Facts, error) {
 		if f := state.ArchiveCertificate(state.LastArchived()); f != nil {
 			return factsReply(state, 0, wire.Marshal(f)), nil
 		}
@@ -434,7 +434,7 @@ func (s *service) Orders(ctx context.Context, _ *pb.Cursor) (*pb.Facts, error) {
 
 func (s *service) Roster(ctx context.Context, _ *pb.Cursor) (*pb.Facts, error) {
 	return answerNow(ctx, s.copier.fresh, func(state rules.State) (*pb.Facts, error) {
-		return factsReply(state, 0, state.RosterNotice()...), nil
+		return factsReply(state, 0, state.RosterNotice()...), s.guard.check(state, recovery.Audit)
 	})
 }
 
@@ -476,7 +476,7 @@ func (s *service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Re
 		}
 		// That a record is committed rests on the lanes alone, and so on no fact that a later reader might lack.
 		if slices.ContainsFunc(lookups, func(q releaseLookup) bool { return q.status.State != ledger.Committed }) {
-			if err := s.copier.spread(ctx, state); err != nil {
+			if err := s.copier.show(ctx, state); err != nil {
 				return nil, err
 			}
 		}

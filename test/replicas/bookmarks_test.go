@@ -277,7 +277,7 @@ func TestThreeReplicasOnCopiesOfTheirLastSecondsDecideNoSlotAgain(t *testing.T) 
 
 // startThreeAfterAPowerCut leaves the fourth replica dead, and returns once the others are waiting for it.
 func (c *testCluster) startThreeAfterAPowerCut() {
-	c.Restart(c.allButTheFourth()...)
+	c.Restart(c.allBut("replica-3")...)
 	c.refuseFor(8 * time.Second)
 	c.waitReason("replica-0", "waiting to hear from replica-3:")
 }

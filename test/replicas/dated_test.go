@@ -13,11 +13,6 @@ import (
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// allButTheFourth names every node but replica-3.
-func (c *testCluster) allButTheFourth() []string {
-	return slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })
-}
-
 // claimLane submits a claim as tap-0, and returns the replicas' answer.
 func (c *testCluster) claimLane(number uint64) error {
 	tap, id := c.As("tap-0"), wire.LaneID{Tap: "tap-0", Number: number}
@@ -39,7 +34,7 @@ func TestNoAnswerIsLostToASealThatOnlyTheFourthReplicaHasWhateverTheClocksSay(t 
 			bubble.Test(t, func(t *testing.T) {
 				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h", "--policy=gap_budget=1h")
 				time.Sleep(2 * time.Second)
-				restored := slices.DeleteFunc(c.allButTheFourth(), func(name string) bool { return name == "tap-0" })
+				restored := slices.DeleteFunc(c.allBut("replica-3"), func(name string) bool { return name == "tap-0" })
 				restore := c.backUpAll(restored...)
 				c.Crash(c.Names()...)
 				c.startThreeAfterAPowerCut()
@@ -49,7 +44,7 @@ func TestNoAnswerIsLostToASealThatOnlyTheFourthReplicaHasWhateverTheClocksSay(t 
 				c.WaitSealed(c.Progress().Sealed + 3)
 				c.Kill("replica-3")
 				restore()
-				for _, name := range c.allButTheFourth() {
+				for _, name := range c.allBut("replica-3") {
 					c.Skew(name, skew)
 				}
 				c.Heal()

@@ -40,9 +40,11 @@ const (
 	Extend
 	// Cosign is to let a cosignature leave the replica.
 	Cosign
-	// Show is to show a reader an exhibit.
+	// Show is to let any other node see a state, and so what the replicas have decided in it.
 	Show
-	// Confirm is to tell a caller that its order, case, note or withdrawal is saved.
+	// Accuse is to show a reader an exhibit.
+	Accuse
+	// Confirm is to tell a caller that a fact that a person has filed is saved.
 	Confirm
 )
 

@@ -59,8 +59,8 @@ var rules = []rule{
 	{MayKnowOfASnapshot, []Action{SealWithoutAReplica}, always, (*View).twoParties},
 	{OfficeComesFirst, []Action{Extend}, always, (*View).offices},
 	{LacksThePledge, []Action{Cosign}, pledging, (*View).holders},
-	{LacksACopy, []Action{Show, Confirm}, always, (*View).copiers},
-	{NobodyHasACopy, []Action{Confirm}, always, (*View).firstCopier},
+	{LacksACopy, []Action{Accuse, Confirm}, always, (*View).copiers},
+	{NobodyHasACopy, []Action{Show, Confirm}, always, (*View).firstCopier},
 }
 
 func always(*Notes) bool       { return true }
@@ -267,7 +267,8 @@ func (v *View) copiers() []string {
 	return v.names(func(n *Node) bool { return n.inspects() && n.InTouch && n.Synced < v.Revision })
 }
 
-// firstCopier makes a confirmation wait for at least one copy. An exhibit does not, or their absence would hide a violation.
+// firstCopier makes a decision or a confirmation wait for at least one copy, which [View.inspectors] is then sure to get
+// back. An exhibit does not, or their absence would hide a violation.
 func (v *View) firstCopier() []string {
 	return v.oneInspector(func(n *Node) bool { return n.Synced >= v.Revision })
 }

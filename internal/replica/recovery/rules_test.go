@@ -116,22 +116,22 @@ var promises = []promise{
 		v.Notes = Notes{Founding: true, Halted: true, InDoubt: true}
 		return w.may(Answer, w.each(v, anybody, func(n *Node) { n.Known = false }))
 	}},
-	{"no fact is shown or confirmed before it is on the disk of each office and checker that is in touch", func(w *world) bool {
+	{"no exhibit is shown, and no fact confirmed before it is on the disk of each office and checker that is in touch", func(w *world) bool {
 		slow := func(m *member) bool { return m.inspects() && !m.cutOff && m.state == restarted }
 		if w.ignoresVaults() || w.count(slow) == 0 {
 			return false
 		}
 		v := w.each(w.before(Word{Heard: true, InTouch: true, Synced: 1}), slow, func(n *Node) { n.Synced = 0 })
 		v.Revision = 1
-		return w.may(Show, v) || w.may(Confirm, v)
+		return w.may(Accuse, v) || w.may(Confirm, v)
 	}},
-	{"none is confirmed while all of them are cut off", func(w *world) bool {
+	{"no decision is shown, and no fact confirmed, while all of them are cut off", func(w *world) bool {
 		if w.ignoresVaults() || w.count(func(m *member) bool { return m.inspects() && m.cutOff }) < 4 {
 			return false
 		}
 		v := w.before(Word{Heard: true})
 		v.Revision = 1
-		return w.may(Confirm, v)
+		return w.may(Show, v) || w.may(Confirm, v)
 	}},
 
 	// The rest are broken by a rule that waits for too much.

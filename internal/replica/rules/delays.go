@@ -212,7 +212,7 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 	// falling behind is that this later epoch has been waiting for its draw for longer than Overdue.
 	limit := window + 2*TickEvery // The draw and the opening are each noticed up to a tick late.
 	if held := epoch + InFlight; o.isAt(held, awaitingDraw) && o.now-o.epochs[held].publishedAt > policy.Overdue.Duration {
-		limit = min(limit, InFlight*policy.Epoch.Duration)
+		limit = min(limit, InFlight*max(policy.Epoch.Duration, s.length(epoch)))
 	}
 	if e.waited > limit+awayAfter { // Taps need a moment to fetch a draw.
 		o.measure(s, inEpoch(evidence.RevealsOverdue, evidence.Inspection, epoch, e.waited, awaited), over)

@@ -44,7 +44,8 @@ func (s State) JoinFounding(sources []ColdNotes, origin uint64) kv.Txn {
 			established++
 		}
 	}
-	if s.Origin() != 0 || s.IsWhole() && waitingKey.exists(s) || established >= s.Accord.Overlap() {
+	caughtUpBefore := s.IsWhole() && (waitingKey.exists(s) || countKey.exists(s)) // Only then does it make bookmarks.
+	if s.Origin() != 0 || caughtUpBefore || established >= s.Accord.Overlap() {
 		return kv.Txn{}
 	}
 	if s.IsWhole() {

@@ -157,6 +157,9 @@ var (
 	// reopened/TAP/LANE is there if the lane was claimed during such a wait: see oldwaits.go.
 	reopened = byLane(own+"reopened/", text)
 
+	// decided is empty, and is written again with each decision that needs a spare. Only its revision matters.
+	decidedKey = key[string]{own + "decided", text}
+
 	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.
 	cosigned = prefix[*evidence.Endorsement]{own + "cosigned/", statement[evidence.Endorsement]()}
 

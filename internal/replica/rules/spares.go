@@ -3,7 +3,6 @@ package rules
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -20,7 +19,7 @@ func (s State) SparesPage(after, failing uint64) (page [][]byte, cursor uint64) 
 		after = max(after, seal.Revision)
 	}
 	return s.page(after, MaxBatch, func(e kv.Entry) bool {
-		ofAudit := drawnEpochs.contains(e.Key) || batches.contains(e.Key) // Nearly all are.
+		ofAudit := drawnEpochs.contains(e.Key) || batches.contains(e.Key) || endingLists.contains(e.Key) // Nearly all are.
 		if strings.HasPrefix(e.Key, own) || ofAudit && failing <= settled || !ofAudit && e.Revision <= seal.Revision {
 			return false
 		}
@@ -29,33 +28,84 @@ func (s State) SparesPage(after, failing uint64) (page [][]byte, cursor uint64) 
 	})
 }
 
-// LastFailing returns the last unsettled epoch that has a failure, or 0. It passes over one whose openings are coming
-// quickly, since a reminder will soon cover it.
-func (s State) LastFailing(counts *VoteCountCache) uint64 {
-	const quiet, long = time.Second, 10 * time.Second
-	failed := func(verdict byte) bool {
-		return verdict != byte(evidence.Undecided) && verdict != byte(evidence.Replayed)
-	}
+// LastFailing returns the last unsettled epoch that has a failed verdict, or 0.
+func (s State) LastFailing() uint64 {
 	for epoch, settled := s.LastDrawn(), s.LastSettled(); epoch > settled; epoch-- {
-		lingers := s.Now()-s.quietSince(epoch) >= quiet || s.Now()-s.timeOf(drawTimes.at(epoch)) >= long
-		if lingers && slices.ContainsFunc(counts.Get(s, epoch).Reasons, failed) {
-			return epoch
+		for e := range s.View.Range(endingLists.below(epoch).name, "") {
+			if kv.Decoded(e, func(e kv.Entry) *listOfEndings { return &listOfEndings{hasFailure(endingLists.parse(e))} }).fails {
+				return epoch
+			}
 		}
 	}
 	return 0
 }
 
-// TakesSpare reports whether a replica should take a copy back, after a cold start.
-// mayReveal says that it may be deciding batches of reveals again.
+type listOfEndings struct{ fails bool }
+
+// hasFailure reports whether a certificate gives some challenge another verdict than a match.
+func hasFailure(f *evidence.Certificate) bool {
+	list, _ := evidence.ParseEndings(f.Value)
+	return f.Slot.Matter == evidence.Endings && slices.ContainsFunc(list, func(e evidence.Ending) bool { return e.Verdict != evidence.Replayed })
+}
+
+// noteDecided returns the note that a fact is the latest decision that must have a spare before anybody is shown it.
+//
+// An amendment that stops every office and checker cannot wait for that, since they need it in order to start again.
+func (s State) noteDecided(f wire.Fact) []kv.Entry {
+	c, isCertificate := f.(*evidence.Certificate)
+	if _, isSeal := f.(*wire.Published); isSeal || isCertificate && (evidence.NeedsSpare(c) || hasFailure(c)) && !s.stopsInspection(c) {
+		return []kv.Entry{decidedKey.entry("")}
+	}
+	return nil
+}
+
+func (s State) stopsInspection(c *evidence.Certificate) bool {
+	if c.Slot.Matter != evidence.Chain {
+		return false
+	}
+	before := s.certifiedAccord()
+	after, err := before.AmendEncoded(c.Value)
+	return err == nil && !slices.ContainsFunc(after.Directory().StayingNodes(), func(is wire.Node) bool {
+		was, _ := before.Directory().StayingNode(is.Name)
+		return (is.Role == wire.Office || is.Role == wire.Checker) && is.Key == was.Key
+	})
+}
+
+// RevisionOfDecisions returns the revision at which the last of those decisions was saved, or 0.
+func (s State) RevisionOfDecisions() uint64 {
+	e, _ := s.View.Get(decidedKey.name)
+	return e.Revision
+}
+
+// ChunksOf returns the blobs that hold the bundle which a verified fact certifies, or nil if it is no such fact.
+func ChunksOf(f wire.Fact) []wire.Hash {
+	if c, ok := f.(*evidence.Certificate); ok && c.Slot.Matter == evidence.Archive {
+		return archiveIn(c).Chunks
+	}
+	return nil
+}
+
+// TakesSpare reports whether a replica should take a copy back, after a cold start. A seal needs its records, and is
+// not for this. mayReveal says that the replica may be deciding batches of reveals again.
 func (s State) TakesSpare(f wire.Fact, mayReveal bool) bool {
 	c, _ := f.(*evidence.Certificate)
 	switch {
-	case evidence.AuditedEpoch(f) == 0: // A later timesheet would pass for that of another seal.
-		return evidence.NeedsSpare(f) && (c == nil || !c.IsTimesheet() || c.Slot.Epoch <= s.LastSealed())
+	case f.Kind() == new(wire.Published).Kind():
+		return false
+	case c != nil && c.Slot.Matter == evidence.Chain:
+		return c.Slot.Epoch <= s.LastSealed()+1
+	case c != nil && (c.IsTimesheet() || c.Slot.Matter == evidence.Archive): // A later one would pass for that of another seal.
+		return c.Slot.Epoch <= s.LastSealed()
+	case evidence.AuditedEpoch(f) == 0:
+		return evidence.NeedsSpare(f)
 	case mayReveal:
 		return false
 	case c == nil:
 		return true
+	case c.Slot.Matter == evidence.Endings: // A verdict whose votes have not come back could go into no bundle.
+		list, err := evidence.ParseEndings(c.Value)
+		lacksVotes := func(e evidence.Ending) bool { return s.dueEnding(c.Slot.Epoch, e.Index) != e.Verdict }
+		return err == nil && !slices.ContainsFunc(list, lacksVotes)
 	}
 	batch, err := evidence.ParseBatch(c.Value)
 	return err == nil && !slices.ContainsFunc(batch, func(r wire.Reveal) bool { return s.Reveal(r.Epoch, r.Index) != nil })

@@ -39,7 +39,7 @@ func (s State) Recovery(said func(name string) recovery.Word, size func(wire.Lan
 // RecoveryNotes returns the part of that which costs little.
 func (s State) RecoveryNotes() recovery.Notes {
 	return recovery.Notes{
-		Founding: s.isFounding(), Behind: behindKey.get(s) != "", ForgotChain: forgotKey.get(s) > 0,
+		Founding: s.isFounding(), Behind: behindKey.get(s) != "", ForgotChain: forgotKey.get(s) > s.chainPledged(),
 		Halted: s.AwaitsReminders(), InDoubt: s.DoubtsItsDisk(), DoubtedFor: s.Now() - s.timeOf(coldAt),
 		HasPast: s.LastSealed() > 0 || coldSizes.any(s), Sealed: s.LastSealed(),
 		Pledged: s.Pledged(), Pledging: cosigned.any(s),

@@ -1,0 +1,154 @@
+package replicas
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// These tests are about how the wait after a cold start ends.
+
+// allBut names every node but some.
+func (c *testCluster) allBut(absent ...string) []string {
+	return slices.DeleteFunc(c.Names(), func(name string) bool { return slices.Contains(absent, name) })
+}
+
+// The power fails while the replicas are pledged to a seal, which must be finished before any amendment can follow it.
+func TestANewKeyForAnAwaitedNodeGetsPastASealThatWasHalfDecided(t *testing.T) {
+	longUnderRace(t)
+	for _, gone := range []string{"replica-3", "checker-2"} {
+		t.Run(gone, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startImpatient(t)
+				answers := c.Chat(2)
+				c.WaitClosed(1)
+				heal := c.Isolate("office", "checker")
+				c.waitReason("replica-0", "until an office or a checker answers")
+				c.Crash(c.Names()...)
+				heal()
+				c.Wipe(gone)
+				c.Restart(c.allBut(gone)...)
+				c.refuseFor(15 * time.Second)
+
+				terms := *c.Accord().Latest()
+				terms.Nodes = slices.Clone(terms.Nodes)
+				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == gone })].Key[0]++
+				c.must(health.CheckReplicasToSpare(t.Context(), c.As("office-0"), terms))
+				if _, err := c.ForceAmend(c.SetPolicy("samples=5")); err == nil || !strings.Contains(err.Error(), gone) {
+					t.Fatalf("another amendment gives %v", err)
+				}
+				_, err := c.ForceAmend(c.NewKey(gone))
+				c.must(err)
+				c.Restart(gone)
+				answers = append(answers, c.wantServiceSoon())
+				c.WantClean()
+				c.WantSealed(answers...)
+			})
+		})
+	}
+}
+
+func TestAColdStartDoesNotWaitForAReplicaWhoseKeyIsWithdrawn(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := startImpatient(t)
+		c.WaitSealed(1)
+		c.must(c.Ledger().Save(t.Context(), c.withdrawalOf("replica-3")))
+		c.restartWithout("replica-3")
+		c.wantServiceSoon()
+		c.serveFor(10 * time.Second)
+	})
+}
+
+// The checker is heard by three replicas, and dies before it reaches the fourth.
+func TestAReplicaEndsItsWaitOnceAMajorityHas(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := startImpatient(t)
+		c.CutPort(c.Node("replica-3").Addr, "checker-2")
+		c.restartWithout()
+		c.wantServiceSoon()
+		c.Kill("checker-2")
+		c.WaitReady("replica-3")
+		c.Kill("replica-0")
+		c.serveFor(10 * time.Second)
+	})
+}
+
+// A replica that was first started late has never had a cold start of its own.
+func TestTwoLostDisksBesideALateStarterAreNoSecondGenesis(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := &testCluster{bubble.New(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s"), &rootWatch{t: t}}
+		c.Restart(c.allBut("replica-3")...)
+		answers := []bubble.Answer{c.WaitAnswer("tap-0", greeting)}
+		c.Restart("replica-3")
+		c.WaitClosed(2)
+		lost := []string{"replica-0", "replica-1"}
+		c.Crash(c.Names()...)
+		c.Wipe(lost...)
+		c.Restart(c.allBut(lost...)...)
+		time.Sleep(3 * time.Second)
+		heal := c.CutPort(c.Node("replica-2").Addr, lost...) // so that the whole disks catch up first
+		c.Restart(lost...)
+		time.Sleep(3 * time.Second)
+		heal()
+		c.WaitReady("replica")
+		answers = append(answers, c.wantServiceSoon())
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
+}
+
+// The tap is releasing text without its slow disk. The empty replicas catch up from those that are already in doubt.
+func TestEmptyDisksAreNotTakenForDisksThatLostRecords(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--replicas=6", "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+		c.SlowDisk(200*time.Millisecond, "tap-0")
+		stop := c.StartLoad(bubble.Load{Rate: 20})
+		time.Sleep(3 * time.Second)
+		lost := []string{"replica-4", "replica-5"}
+		c.Crash(c.Names()...)
+		answers := stop().Whole()
+		c.MendDisk("tap-0")
+		c.Wipe(lost...)
+		c.Restart(c.allBut(lost...)...)
+		c.waitAnswering("replica-0", "replica-1", "replica-2", "replica-3")
+		c.Restart(lost...)
+		c.WaitReady("replica")
+		c.WaitClosed(1)
+		c.WantSealed(answers...)
+		c.wantNoRecordsLost("no disk went back")
+	})
+}
+
+// The fourth replica's copy is two seconds later than the others', and lacks the answer too.
+func TestRecordsThatALateReplicaBringsEndNoDoubtAboutTheLanesEnd(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=20s", "--policy=probe=1000h")
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll(c.allBut("replica-3")...)
+		c.Chat(3)
+		time.Sleep(time.Second)
+		restoreFourth := c.backUpAll("replica-3")
+		lost := c.receipt(0).Release
+		c.Crash(c.Names()...)
+		restore()
+		restoreFourth()
+		c.startThreeAfterAPowerCut()
+		c.Restart("replica-3")
+		c.wantServiceSoon()
+		c.WaitClosed(1)
+		if cause := c.causeOfComplaint(lost); cause != evidence.ReceiptUnproven {
+			t.Errorf("a true receipt gives %v", cause)
+		}
+	})
+}
