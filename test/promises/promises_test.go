@@ -215,7 +215,7 @@ func TestNoPromiseBreaksWhenOfficesAreLost(t *testing.T) {
 func TestNoPromiseBreaksWhenACheckerIsLate(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)
-	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=late-checker")
+	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=late-checker,struck-seal")
 }
 
 func TestNoPromiseBreaksWithOldReplicasWrongLeasesAGreedyClientOrALateOffice(t *testing.T) {

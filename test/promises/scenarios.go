@@ -45,6 +45,7 @@ var scenarios = []scenario{
 	{"not-replayable", (*fault).openingsLostForGood},
 	{"filling-replicas", (*fault).fillingReplicas},
 	{"restored-majority", (*fault).restoredMajority},
+	{"struck-seal", (*fault).struckSeal},
 	{"wrong-leases", (*fault).wrongLeases},
 	{"greedy-client", (*fault).greedyClient},
 	{"late-office", (*fault).lateOffice},
@@ -100,11 +101,8 @@ func (f *fault) lateChecker() {
 	others := slices.DeleteFunc(slices.Clone(f.rig.Nodes), func(n *rig.Node) bool { return n == late[0] })
 	start := f.stop(late, syscall.SIGKILL)
 	f.stop(others, syscall.SIGKILL)()
-	if sleep(f.ctx, 30*time.Second) {
-		f.awaitService(f.ctx)
-	}
-	start()
-	f.awaitAudit(f.ctx)
+	f.wantWait(late[0], 30*time.Second)
+	f.wantServiceAfter(start)
 }
 
 // awaitReady waits as a person would who goes only by /readyz.

@@ -41,6 +41,58 @@ func (f *fault) restoredMajority() {
 	}
 }
 
+// struckSeal kills every node at about the time of a seal. One replica comes back on an old disk, and another on an empty one.
+// A checker stays away, and the replicas lose power again while they wait for it.
+func (f *fault) struckSeal() {
+	replicas, late := f.shuffled(f.rig.Role("replica")), f.rig.Role("checker")[:1]
+	resume := f.suspend(replicas[:1])
+	replicas[0].BackUp()
+	resume()
+	published := func() float64 { return replicas[2].Metric("replica_published_epoch") }
+	last := published()
+	if !f.until(func() bool { return published() > last }) {
+		return
+	}
+	sleep(f.ctx, time.Duration(replicas[2].Metric("epoch_seconds")*float64(time.Second))-f.between(0, 100*time.Millisecond))
+	others := slices.DeleteFunc(slices.Clone(f.rig.Nodes), func(n *rig.Node) bool { return n == late[0] })
+	startOthers, start := f.stop(others, syscall.SIGKILL), f.stop(late, syscall.SIGKILL)
+	replicas[0].Restore()
+	if f.Replicas > 3 {
+		replicas[1].Wipe()
+	}
+	startOthers()
+	f.wantWait(late[0], 10*time.Second)
+	startReplicas := f.stop(replicas, syscall.SIGKILL)
+	each(replicas, (*rig.Node).LosePower)
+	startReplicas()
+	f.wantWait(late[0], 10*time.Second)
+	f.wantServiceAfter(start)
+}
+
+// wantWait checks that no link answers for some time, and that a replica then names the node for which it waits.
+func (f *fault) wantWait(late *rig.Node, d time.Duration) {
+	began := time.Now()
+	sleep(f.ctx, d)
+	for link := range f.served {
+		if f.served[link].get().After(began) {
+			f.violate("P6", "tap-%d has served while the replicas waited for %v", link, late)
+		}
+	}
+	f.await(f.ctx, "the replicas name the node for which they wait", func() error {
+		return unless(nodesThatSay(f.rig.Role("replica"), "waiting to hear from "+late.Name+":") > 0, "none does")
+	})
+}
+
+// wantServiceAfter applies the remedy for a wait, which must bring the links back within 15 s.
+func (f *fault) wantServiceAfter(remedy func()) {
+	began := time.Now()
+	remedy()
+	if f.awaitService(f.ctx) && time.Since(began) > 15*time.Second {
+		f.violate("availability", "the links served only %v after the remedy", time.Since(began))
+	}
+	f.awaitAudit(f.ctx)
+}
+
 // wrongLeases sets all but two of the replicas' clocks hours off, and has the taps ask for new leases.
 func (f *fault) wrongLeases() {
 	f.count(clockChanges, 1)

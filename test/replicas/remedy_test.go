@@ -81,31 +81,6 @@ func TestAReplicaEndsItsWaitOnceAMajorityHas(t *testing.T) {
 	})
 }
 
-// A replica that was first started late has never had a cold start of its own.
-func TestTwoLostDisksBesideALateStarterAreNoSecondGenesis(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := &testCluster{bubble.New(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s"), &rootWatch{t: t}}
-		c.Restart(c.allBut("replica-3")...)
-		answers := []bubble.Answer{c.WaitAnswer("tap-0", greeting)}
-		c.Restart("replica-3")
-		c.WaitClosed(2)
-		lost := []string{"replica-0", "replica-1"}
-		c.Crash(c.Names()...)
-		c.Wipe(lost...)
-		c.Restart(c.allBut(lost...)...)
-		time.Sleep(3 * time.Second)
-		heal := c.CutPort(c.Node("replica-2").Addr, lost...) // so that the whole disks catch up first
-		c.Restart(lost...)
-		time.Sleep(3 * time.Second)
-		heal()
-		c.WaitReady("replica")
-		answers = append(answers, c.wantServiceSoon())
-		c.WantClean()
-		c.WantSealed(answers...)
-	})
-}
-
 // The tap is releasing text without its slow disk. The empty replicas catch up from those that are already in doubt.
 func TestEmptyDisksAreNotTakenForDisksThatLostRecords(t *testing.T) {
 	longUnderRace(t)

@@ -22,7 +22,11 @@ func TestNoRootOrAmendmentIsShownUntilAnOfficeOrACheckerHasItOnItsDisk(t *testin
 			_, err := c.Ledger().Seal(c.t.Context(), 2)
 			return err == nil
 		},
-		"an amendment": func(c *testCluster) bool { _, err := c.ForceAmend(c.SetPolicy("samples=5")); return err == nil },
+		"an amendment": func(c *testCluster) bool {
+			_, err := c.ForceAmend(c.SetPolicy("samples=5"))
+			c.must(err) // Nodes pass on what both parties have signed, so it spreads before it is confirmed.
+			return c.Ledger().CatchUp(c.t.Context()) == nil
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

@@ -115,3 +115,16 @@ func TestASealByAReplicaThatMissedTheFencesMakesNoBurstOfOldRestarts(t *testing.
 		t.Errorf("the next seal closes %d lanes, and the findings count %d and %d restarts", closed, before, restartsFound(w))
 	}
 }
+
+// It was first started late, and caught up from running replicas. Its first cold start comes beside two empty disks.
+func TestAReplicaThatHasCaughtUpBeforeJoinsNoFounding(t *testing.T) {
+	w := rulestest.New(t, 1)
+	w.Commit(rules.AwaitFounders())
+	w.Open("tap-0")
+	_, change := w.State().NextBookmark(func(wire.LaneID) uint64 { return 0 })
+	w.Commit(change)
+	w.Commit(w.State().JoinFounding([]rules.ColdNotes{*w.State().ColdNotes(), {}, {}}, 7))
+	if s := w.State(); s.Origin() != 0 || !s.ColdNotes().IsSure() {
+		t.Error("it no longer counts as having the history")
+	}
+}

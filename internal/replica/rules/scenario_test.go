@@ -233,7 +233,6 @@ func (s *scenario) wait() {
 			s.Commit(later.NoteNoRoom(s.number("no-room-from", 0)))
 		}
 		s.Skip(step)
-		s.Commit(s.State().NoteQueued())
 		s.Listen()
 		s.judge()
 		s.printChanges()
