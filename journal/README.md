@@ -33,7 +33,7 @@ Many entries were replaced by later ones. These are the ones to read for how eac
 | Commits | [commit-path](commit-path.md), [intake](intake.md), and [commit-account](commit-account.md) |
 | Overload, and full disks | [admission](admission.md), [tap-overload](tap-overload.md), [sharing-room](sharing-room.md) |
 | How the replicas agree | [facts](facts.md), [certificates](certificates.md), [ballots](ballots.md), [ledger-time](ledger-time.md) |
-| Recovery from old disks | [recovery-rules](recovery-rules.md), [reminders](reminders.md), [bookmarks](bookmarks.md), [pledges](pledges.md), [dated-lanes](dated-lanes.md) |
+| Recovery from old disks | [recovery-rules](recovery-rules.md), [reminders](reminders.md), [bookmarks](bookmarks.md), [pledges](pledges.md), [no-service-in-a-wait](no-service-in-a-wait.md), [shown-once-copied](shown-once-copied.md) |
 | Serving through faults | [health](health.md), [serving-while-late](serving-while-late.md), [resumed-streams](resumed-streams.md), [racks](racks.md) |
 | Samples and verdicts | [draw](draw.md), [two-draw-keys](two-draw-keys.md), [openings-without-text](openings-without-text.md), [endings](endings.md) |
 | Real engines | [batch-invariance](batch-invariance.md), [engines-at-full-speed](engines-at-full-speed.md), [gpu-recipe](gpu-recipe.md) |
@@ -147,6 +147,9 @@ Where a later entry replaced all or part of one, the answer says so.
 | [reminders](reminders.md) | Whose word shows that the replicas' disks are old copies? | Only a majority's signed milestones, which every role keeps in one way |
 | [recovery-rules](recovery-rules.md) | Where is it decided whom a replica waits for? | In one table with no I/O, which is checked in every state |
 | [failures-by-profile](failures-by-profile.md) | How does a vote say which profile answered? | By the number that it has already |
+| [no-service-in-a-wait](no-service-in-a-wait.md) | May the links serve while the replicas doubt their disks? | No. That replaces dated lanes and long epochs |
+| [shown-once-copied](shown-once-copied.md) | When may a decision be shown? | Once an office or a checker could give it back |
+| [what-a-restore-can-still-lose](what-a-restore-can-still-lose.md) | Which losses to a restore or a liar stay, and why? | Those that no other node has heard of |
 | [dated-lanes](dated-lanes.md) | Where do three replicas put records, if the fourth may know of more lanes? | In a new lane, whose number comes from the clock |
 | [bookmarks](bookmarks.md) | How does a replica tell a restore from a power cut? | Other nodes keep its own signed count, and the sizes of its lanes |
 | [failing-disk](failing-disk.md) | Must answers wait for a tap's failing disk? | No. The tap says that it has stopped, and a restore then gives a finding |

@@ -1,5 +1,7 @@
 # Dated lanes
 
+**[Replaced](no-service-in-a-wait.md): three replicas no longer serve while they wait for the fourth.**
+
 ## The problem
 
 After a power cut, three replicas serve while the fourth is dead. They cannot tell that from a restore in which the fourth has the only current disk. It may then bring seals that have used a tap's next lane numbers, or closed its present lane. A lane can have only one history, so [the answers of the wait were lost](bugs/three-restored-replicas-lose-what-they-serve.md).

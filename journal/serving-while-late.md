@@ -1,5 +1,7 @@
 # Serving while the inspection is late
 
+**The part about the seal is [replaced](no-service-in-a-wait.md).**
+
 ## The problem
 
 Independent tests of a running site found two ordinary faults that stopped every link within 20 minutes, with nothing wrong at the operator's. After a power cut, the replicas seal nothing until they have heard every node, since any may be the only one that remembers a seal. And taps refused a model once two checkers' engines had been down for `overdue`.

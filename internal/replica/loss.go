@@ -40,6 +40,8 @@ type guard struct {
 	shown    atomic.Uint64                 // a revision up to which an office or a checker has had copies
 	freed    atomic.Pointer[evidence.Slot] // see [guard.checkMayDecide]
 
+	unconfirmed atomic.Pointer[heldSeal] // by the last attempt of [reminders.confirmCurrent], or nil
+
 	exposed      sync.Map      // the lanes whose taps have said, since the last bookmark, that their disks are failing
 	newlyExposed chan struct{} // rung if that bookmark does not say so
 }

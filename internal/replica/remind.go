@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -164,6 +164,9 @@ func (s *service) takeReminder(ctx context.Context, req *pb.Reminder, said recol
 	if err == nil && len(req.Inclusion) > 0 {
 		err = s.reminders.checkInclusion(ctx, req.Inclusion)
 	}
+	if err == nil && s.guard.heard.Load().said(caller).Heard && s.local().HasNotMade(said.bookmark) {
+		err = s.reminders.noteReverted(caller)
+	}
 	if err == nil && req.Bookmark != nil {
 		err = s.guard.takeBookmark(caller, said.bookmark)
 	}
@@ -305,12 +308,14 @@ func (r *reminders) confirmCurrent(ctx context.Context) error {
 		}
 	}
 	for {
-		silent := recovery.Names(r.guard.waits(state, recovery.SealWithoutAReplica, markFresh))
+		silent := r.guard.waits(state, recovery.SealWithoutAReplica, markFresh)
 		if len(silent) == 0 || len(copied) > 0 && <-copied == nil {
+			r.guard.unconfirmed.Store(nil)
 			return nil
 		}
 		if !sleep.For(ctx, rules.TickEvery/20) {
-			return fmt.Errorf("a replica is absent, so the seal waits to hear from %v", silent)
+			r.guard.unconfirmed.Store(&heldSeal{state.LastSealed() + 1, silent})
+			return waitError(silent)
 		}
 	}
 }
@@ -322,6 +327,17 @@ func (r *reminders) noteColdStart(sizes map[wire.LaneID]uint64, absent []string)
 	r.change(func(state rules.State) kv.Txn { return state.NoteColdStart(sizes, absent...) })
 	r.guard.endWaitIfOver()
 	return r.store.Sync()
+}
+
+// noteReverted acts on a bookmark that this very process has given out, and then forgotten. Only a machine that was put back
+// together with its memory does that. Others may have been too, so this counts as a cold start.
+func (r *reminders) noteReverted(holder string) error {
+	sizes := r.lanes.Sizes()
+	if sizes == nil {
+		return lanes.ErrCatchingUp
+	}
+	r.self.Log.Warn("this machine has gone back in time with its memory, so the replica doubts its disk", "holder", holder)
+	return r.noteColdStart(sizes, nil)
 }
 
 // timeWait is the task that ends the wait for reminders that do not come. Time counts once this replica could act on one.

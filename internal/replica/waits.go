@@ -163,9 +163,18 @@ func (g *guard) checkTimeMayRun(state rules.State) error {
 func (g *guard) awaited(state rules.State) []recovery.Wait {
 	waits := g.waits(state, recovery.Seal)
 	if len(waits) == 0 && !g.heard.Load().anyInTouch() { // Otherwise a pledge takes only a moment.
-		return g.waits(state, recovery.Cosign)
+		waits = g.waits(state, recovery.Cosign)
+	}
+	if held := g.unconfirmed.Load(); len(waits) == 0 && held != nil && held.epoch > state.LastSealed() {
+		return held.waits
 	}
 	return waits
+}
+
+// A heldSeal is one that this replica could not propose.
+type heldSeal struct {
+	epoch uint64
+	waits []recovery.Wait
 }
 
 // awaits reports whether a node is one of those. The name "" stands for any node.
@@ -191,6 +200,8 @@ func waitError(waits []recovery.Wait) error {
 	switch waits[0].Reason {
 	case recovery.LacksThePledge:
 		return fmt.Errorf("nothing is decided until an office or a checker answers: start one of %s", names)
+	case recovery.MayKnowOfASnapshot:
+		return fmt.Errorf("a replica is absent, so the seal waits to hear from %s: start that replica, or enough of those for two to run", names)
 	case recovery.NobodyHasACopy:
 		return fmt.Errorf("it is saved, but not confirmed until an office or a checker has a copy: start one of %s, or mend its disk", names)
 	}

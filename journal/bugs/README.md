@@ -6,6 +6,7 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
+- [An epoch that is audited late cannot be followed up](late-audit-has-no-follow-ups.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [Gateways swing around the ring when two vaults are saturated](gateways-swing-around-the-ring.md)
 - [A record that is held back waits for two commits](held-record-waits-for-two-commits.md)
@@ -137,6 +138,15 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Old, empty or unmounted disks
 
+- [Serving during a cold start's wait lost answers, hid training and stopped links](serving-in-a-wait.md)
+- [A restore undid a root, a bundle, a roster or a withdrawal that had been shown](shown-facts-lost-in-a-restore.md)
+- [A late replica's records turned a loss into concealment](late-replica-turns-a-loss-into-concealment.md)
+- [Two lost disks were called a second genesis](two-lost-disks-called-a-second-genesis.md)
+- [Empty disks reported records as lost](empty-disks-report-lost-records.md)
+- [The remedy for a wait was refused, or did not help](remedy-for-a-wait-is-refused.md)
+- [A forgotten dated lane kept a link down for ever](forgotten-dated-lane.md)
+- [A large draw could not be fetched, and made the epochs behind it late](large-draw-stops-the-audit.md)
+- [Replicas that were restored with their memory closed a stopped tap's lane](reverted-replicas-close-a-lane.md)
 - [An amendment that old copies lacked kept a later seal from stopping them](amendment-hides-old-copies.md)
 - [Behind a bind mount, vaults ran without their disk and lost what they confirmed](bind-mount-hides-a-missing-disk.md)
 - [Under Helm, taps and checkers forgot at each upgrade what they must remember](chart-wipes-taps-and-checkers.md)

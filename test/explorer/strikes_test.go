@@ -40,13 +40,13 @@ func exploreStrikes(t *testing.T, seed uint64) {
 
 	a := &action{run: r, counter: &totals.faults}
 	over := a.begin(all, "cut the power inside a seal, spoil the disks of %s, and keep %s off", list(spoilt), absent)
-	back := a.away(all, func() {})
 	r.SlowDisk(20*time.Millisecond, "replica") // A seal then takes about a quarter of a second.
 	for last := r.Metric(replicas[0], "replica_published_epoch"); r.Metric(replicas[0], "replica_published_epoch") == last; {
 		time.Sleep(20 * time.Millisecond)
 	}
 	time.Sleep(r.Accord().Latest().Policy.Epoch.Duration + time.Duration(rng.IntN(400))*time.Millisecond)
 	r.Crash(all...)
+	back := a.away(all, func() {})
 	r.MendDisk("replica")
 	for _, do := range spoil {
 		do()
@@ -65,8 +65,8 @@ func exploreStrikes(t *testing.T, seed uint64) {
 		startOthers()
 	}
 	r.note("start %s", absent)
-	r.Restart(absent)
 	back()
+	r.Restart(absent)
 	over()
 	r.check(r.checkRecovery, r.checkCalm, stopLoad, stopWatching, r.checkEnding)
 	if slices.ContainsFunc(r.reading.Findings, func(f *evidence.Finding) bool { return f.Cause == evidence.RecordsLost }) {

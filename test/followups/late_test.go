@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/followup"
 	"github.com/tapseal/tapseal/proto/ballotpb"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // Ledger time stands still in an outage, so the seal after one is made before that clock says that it is due.
@@ -48,5 +49,22 @@ func TestAnOrderThatMissesItsLastSealIsRefused(t *testing.T) {
 		if opened := c.WaitClosed(2)[1].FollowUps.Challenges > 0; opened != (err == nil) {
 			t.Errorf("the reserve is opened (%t), and the order got the error: %v", opened, err)
 		}
+	})
+}
+
+func TestAnEpochThatIsAuditedLateCanBeFollowedUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.New(t, "--vaults=3", "--epoch=2s", "--samples=2", "--policy=probe=1000h", "--policy=hold=2")
+		c.Restart(c.Names()...)
+		c.WaitReady(c.Names()...)
+		c.Kill("office")
+		c.WaitSealed(c.Progress().Sealed + 1)
+		late := c.Progress().Sealed + 1
+		c.Chat(4)
+		c.WaitSealed(late + 4)
+		c.Restart("office")
+		c.WaitClosed(late)
+		_, err := followup.NewDesk(c.Ledger()).Open(t.Context(), "tap-0", late)
+		knownbug.Shows(t, err, "is no longer held")
 	})
 }

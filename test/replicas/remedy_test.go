@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -125,5 +128,29 @@ func TestRecordsThatALateReplicaBringsEndNoDoubtAboutTheLanesEnd(t *testing.T) {
 		if cause := c.causeOfComplaint(lost); cause != evidence.ReceiptUnproven {
 			t.Errorf("a true receipt gives %v", cause)
 		}
+	})
+}
+
+// No test can put a process back. So a checker brings the bookmarks that the replicas would have made in a lost hour.
+func TestReplicasThatHaveForgottenTheirOwnBookmarksAwaitAStoppedTapsRecords(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=2", "--vaults=3", "--samples=2", "--epoch=6s", "--policy=probe=1000h")
+		lane := c.receipt(0).Release.Lane
+		time.Sleep(2 * time.Second)
+		c.Kill("tap-0")
+		for _, name := range c.Names("replica") {
+			lost := (&recovery.Bookmark{Count: uint64(time.Hour)}).Sign(c.Accord(), c.Secrets(name).Signing)
+			_, _ = quorum.New(c.As("checker-0")).Pinned(name).Remind(t.Context(), wire.Reminder{}, &pb.Reminder{Bookmark: lost})
+		}
+		c.WaitSealed(c.Progress().Sealed + 3)
+		seal, err := c.Ledger().Seal(t.Context(), c.Progress().Sealed)
+		c.must(err)
+		if e := seal.Seal.Entry(lane); e == nil || e.Closed {
+			t.Error("the lane is closed, though its tap may have more records")
+		}
+		c.Restart("tap-0")
+		c.wantServiceSoon()
+		c.WantClean()
 	})
 }

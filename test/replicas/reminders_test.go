@@ -180,6 +180,7 @@ func TestWhileAReplicaIsAbsentASealWaitsForTwoOfTheOfficeAndTheCheckers(t *testi
 		if now := c.Progress().Sealed; now > sealed {
 			t.Fatalf("epoch %d is sealed", now)
 		}
+		c.waitReason("replica-0", "the seal waits to hear from office-0, checker-1, checker-2:")
 		c.Restart("checker-1")
 		c.WaitSealed(sealed + 1)
 	})

@@ -116,10 +116,13 @@ func (s State) noteFound(sizes map[wire.LaneID]uint64) (change kv.Txn) {
 // AwaitsBookmark reports whether a node has yet to hand its bookmark back, since a cold start.
 func (s State) AwaitsBookmark(holder string) bool { return unchecked.named(holder).get(s) > 0 }
 
+// HasNotMade reports whether a bookmark, which may be nil, is later than any that this store has made or taken.
+func (s State) HasNotMade(b *recovery.Bookmark) bool { return b != nil && b.Count > countKey.get(s) }
+
 // IsBehind reports whether a node's bookmark shows that the disk has gone back since it was given.
 func (s State) IsBehind(holder string, b *recovery.Bookmark) bool {
 	unreached := unchecked.named(holder).get(s)
-	return b != nil && (b.Count > countKey.get(s) || unreached > 0 && b.Count >= unreached)
+	return s.HasNotMade(b) || b != nil && unreached > 0 && b.Count >= unreached
 }
 
 // TakeBookmark returns the change that follows from the bookmark which a node holds, or from its holding none.
