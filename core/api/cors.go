@@ -11,7 +11,7 @@ import (
 // Any origin is safe because nothing here depends on a cookie or on anything else that a browser adds by itself.
 func originHeaders(method string) []string {
 	if method != http.MethodOptions {
-		return []string{"Access-Control-Allow-Origin", "*", "Access-Control-Expose-Headers", openai.ReceiptHeader + ", " + openai.LeaseHeader + ", Retry-After"}
+		return []string{"Access-Control-Allow-Origin", "*", "Access-Control-Expose-Headers", openai.ReceiptHeader + ", " + openai.LeaseHeader + ", " + openai.ChangedHeader + ", Retry-After"}
 	}
 	return []string{
 		"Access-Control-Allow-Origin", "*",

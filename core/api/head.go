@@ -199,6 +199,9 @@ func (s *server) describe(headers []string, f form, first *output, stream bool) 
 	if first.leases != "" && first.refusal == nil {
 		headers = append(headers, openai.LeaseHeader, first.leases)
 	}
+	if first.changed != "" && first.refusal == nil {
+		headers = append(headers, openai.ChangedHeader, first.changed)
+	}
 	if first.usage != "" {
 		headers = append(headers, openai.UsageHeader, first.usage)
 	}

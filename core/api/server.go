@@ -339,6 +339,7 @@ func (s *server) start(st *stream, body []byte, fit func(int) bool) (*Call, *ope
 		Dialect:      d,
 		Parsed:       request,
 		Body:         body,
+		changed:      request.Changed,
 		to:           st,
 		server:       s,
 		place:        &st.place,

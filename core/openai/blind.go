@@ -26,6 +26,7 @@ type blind struct {
 
 func (d blind) readRequest(r *Reader, q *Request) {
 	q.prompt.blindTo = d.pictures
+	r.changes.add("replaced=image")
 	d.Dialect.readRequest(r, q)
 }
 

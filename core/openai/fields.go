@@ -31,6 +31,9 @@ func (r *Reader) other(f *fields) {
 	name := string(r.name)
 	// Clients put these marks for a prefix cache on nearly any object.
 	if name == "cache_control" || name == "prompt_cache_breakpoint" || slices.Contains(f.ignored, name) {
+		if name == "verbosity" { // Only this one asks for another answer.
+			r.changes.add("dropped=verbosity")
+		}
 		r.ignore()
 		return
 	}
@@ -73,6 +76,7 @@ func (r *Reader) followRules() bool {
 	}
 	code, named := r.ruled[string(r.name)]
 	if named {
+		r.changes.add("dropped=" + string(r.name)) // The accord's names are safe in a header.
 		r.ignore()
 	}
 	if code != "" {

@@ -27,6 +27,7 @@ type Reader struct {
 	scratch  []byte // for unescape
 	err      *Error
 	firstUse map[wire.Feature]string // see uses
+	changes  changes
 
 	rules wire.FieldRules   // the accord's, for unknown fields
 	api   string            // as those name the document's dialect
@@ -89,7 +90,7 @@ func (r *Reader) Close() error {
 // discard returns r to the pool. It does not look at the rest of the document, so its cost does not grow with that.
 func (r *Reader) discard() {
 	r.document, r.outline, r.input, r.name, r.firstUse = nil, outline{}, bytes.Buffer{}, nil, nil
-	r.rules, r.api, r.ruled = wire.FieldRules{}, "", nil
+	r.rules, r.api, r.ruled, r.changes = wire.FieldRules{}, "", nil, nil
 	clear(r.own.strings)
 	r.own.strings = r.own.strings[:0]
 	r.decoder.Reset(&r.input)

@@ -134,6 +134,7 @@ func readBlocks(r *Reader, m *message, p *promptBuilder, types ...string) {
 			m.parts = append(m.parts, part{image: readBlock(r, "source", r.imageSource)})
 		case "document":
 			r.ignore()
+			r.changes.add("replaced=document")
 			m.parts = append(m.parts, part{text: Quoted(documentLeftOut)})
 		case "thinking":
 			m.reasoning = append(m.reasoning, readBlock(r, "thinking", r.Text)...)

@@ -32,6 +32,9 @@ func (q *Request) dropOffered(r *Reader, kind string) bool {
 		return false
 	}
 	r.ignore()
+	if offeredTools[i] != searchName {
+		r.changes.add("dropped=" + offeredTools[i])
+	}
 	if q.dropped.kind == "" || q.dropped.kind == searchName {
 		q.dropped.kind = offeredTools[i]
 		q.dropped.path, _ = r.path()

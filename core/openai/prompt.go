@@ -257,6 +257,7 @@ func (r *Reader) detail() string {
 	if detail := r.OneOf("auto", "low", "high", "original"); detail != "original" {
 		return detail
 	}
+	r.changes.add("lowered=detail")
 	return "high"
 }
 

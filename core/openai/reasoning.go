@@ -38,6 +38,7 @@ func (r *Reader) effort() string {
 	if effort := r.OneOf("none", "minimal", "low", "medium", "high", "xhigh", "max"); effort != "max" {
 		return effort
 	}
+	r.changes.add("lowered=effort")
 	return "xhigh"
 }
 
@@ -65,6 +66,9 @@ func readReasoning(r *Reader, p *promptBuilder) {
 		case "budget_tokens", "max_tokens":
 			budget := r.Int(0, math.MaxInt32)
 			p.think(r, budget > 0)
+			if budget > 0 {
+				r.changes.add("unenforced=thinking_budget")
+			}
 			switch {
 			case budget < 4096:
 				p.budgeted = "low"

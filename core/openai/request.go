@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -25,6 +26,7 @@ type Request struct {
 	prompt           promptBuilder           // may share the memory of the request's body
 	IncludeUsage     bool                    // the client wants token counts at the end of a stream
 	ContinuousUsage  bool                    // it also wants the counts so far in every chunk
+	Changed          string                  // for [ChangedHeader]
 	noStore          bool                    // the client knows that the response will not be stored
 	firstUse         map[wire.Feature]string // see Reader.uses
 	aliases          map[string]Alias        // by the name that the model calls
@@ -57,7 +59,7 @@ func ParseUnder(rules wire.FieldRules, d Dialect, body []byte, policyTokens int)
 	r.rules, r.api = rules, d.api()
 	d.readRequest(r, q)
 	r.require(q.Model != "", "model")
-	q.firstUse, q.policyTokens = r.firstUse, policyTokens
+	q.firstUse, q.policyTokens, q.Changed = r.firstUse, policyTokens, strings.Join(r.changes, ", ")
 	if err := r.Close(); err != nil {
 		return nil, err
 	}

@@ -154,6 +154,7 @@ func readFunctionOrCustom(r *Reader, p *promptBuilder, kind string) {
 		case "format":
 			for name := range r.Members() {
 				if string(name) == "definition" {
+					r.changes.add("unenforced=grammar")
 					grammar = append(Quoted(`\n\nThe input must follow this grammar:\n`), r.Text()...)
 				} else {
 					r.other(&fields{ignored: []string{"type", "syntax"}})
