@@ -4,7 +4,7 @@
 
 One part loads on any device. portable.py is its worker, middleware.py reports the run and the hashes that weights.py
 makes, sampler.py has a top_p that no batch changes, and loop.py fits the work of idle.py between steps. On a GPU that
-is all, and vLLM's own batch-invariant mode does the rest.
+is all, and vLLM's own batch-invariant mode does the rest. rehearsal.py tries that before the server takes a request.
 
 On processors vLLM has no such mode, so worker.py adds one. Batches, the prefix cache, chunked prefill, preemption and
 several threads may all stay on. arithmetic.py has the changes, and selftest.py tries them on the loaded model before

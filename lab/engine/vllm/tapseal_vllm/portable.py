@@ -49,11 +49,12 @@ def refuse(unsupported: dict[str, bool]) -> None:
 
 
 class PortableWorker(StockWorker):
-    """It allows experts, parallel workers and images. Only `tapseal engine check` can show that those replay."""
+    """It allows experts, parallel workers and images. The middleware runs rehearsal.py on it before it serves."""
 
     # Checkers believe any rejection from a server whose shortages the plugin knows. This word in the run says that
     # it does not.
     caveat = " portable"
+    tests_itself = False
 
     def __init__(self, vllm_config: VllmConfig, *args: Any, **kwargs: Any) -> None:
         refuse(unsupported_anywhere(vllm_config))
@@ -68,7 +69,13 @@ class PortableWorker(StockWorker):
     def identity(self) -> dict[str, Any]:
         """Tells the middleware what this worker has loaded."""
         executor = self.vllm_config.parallel_config.distributed_executor_backend
-        return {"run": self.run, "weights": self.weights, "adapters": self.adapters, "schedules": executor == "uni"}
+        return {
+            "run": self.run,
+            "weights": self.weights,
+            "adapters": self.adapters,
+            "schedules": executor == "uni",
+            "tests_itself": self.tests_itself,
+        }
 
     def load_model(self, **kwargs: Any) -> None:
         """Hashes the weights once they are in memory, and before they are packed for this device's kernels."""

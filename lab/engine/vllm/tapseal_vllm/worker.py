@@ -33,6 +33,7 @@ def unsupported_here(config: VllmConfig) -> dict[str, bool]:
 
 class Worker(portable.PortableWorker):
     caveat = ""
+    tests_itself = True
 
     def __init__(self, vllm_config: VllmConfig, *args: Any, **kwargs: Any) -> None:
         portable.refuse(portable.unsupported_anywhere(vllm_config) | unsupported_here(vllm_config))
