@@ -206,9 +206,12 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 // warnOfEarlierDialects names the declared models whose requests are not sent as a check sends them.
 func warnOfEarlierDialects(models []wire.Model) {
 	for _, m := range models {
+		if next := engine.Successor(&m.Profile); next != "" {
+			fmt.Fprintf(os.Stderr, "The accord declares %q as %s, and this check is of %s, which sends other requests. "+
+				"So a pass holds only once the model is declared again: see docs/operate/models.md.\n", m.Name, m.Engine, next)
+		}
 		if engine.LacksRemedyForTopP(&m.Profile) {
-			fmt.Fprintf(os.Stderr, "The accord declares %q as %s, under which top_p depends on the batch on GPUs. This check is of %s. "+
-				"Requests with a top_p are refused until the model is declared again: see docs/operate/models.md.\n", m.Name, m.Engine, engine.VLLM)
+			fmt.Fprintf(os.Stderr, "Under %s, top_p depends on the batch on GPUs. Requests with a top_p are refused until then.\n", m.Engine)
 		}
 	}
 }
@@ -216,6 +219,10 @@ func warnOfEarlierDialects(models []wire.Model) {
 func printCautions(ctx context.Context, s *engine.Server, m *wire.Model) {
 	for _, caution := range s.Cautions(ctx, m) {
 		fmt.Fprintln(os.Stderr, caution)
+	}
+	if s.HidesWeights(ctx, m.Name) {
+		fmt.Fprintf(os.Stderr, "The responses of the engine at %s do not name its weights. So a server that differs only where no known answer looks could be taken for it, "+
+			"and get an honest operator mismatches. Use our build or plugin, and have any proxy pass on the header Tapseal-Run: see docs/engines.md.\n", s)
 	}
 }
 

@@ -40,6 +40,16 @@ func (p *Pool) place(j *job, fingerprints *placement.Fingerprints, except []*mem
 	if j.finish != wire.Open {
 		return candidate{}, false
 	}
+	// A server leaves service for a pause too. So a job that has nowhere else to go waits for its own, and then stays there.
+	// If one of its choices has killed that server, that choice ends the job.
+	if c := j.home; j.sent > 0 && c.inService.Load() != c.target && !slices.Contains(except, c.member) && !p.hasHeir(j, except) {
+		back := c.inService.Load()
+		if back == nil {
+			j.waits = c.excused.Load()
+			return candidate{}, false
+		}
+		j.home.target = back
+	}
 	if c := j.home; c.member == nil || c.inService.Load() != c.target || slices.Contains(except, c.member) {
 		if j.sent > 0 && !j.leave(c) {
 			return candidate{}, false
@@ -73,6 +83,16 @@ func (p *Pool) allowedFor(j *job, except []*member) []candidate {
 		return p.sparingLast(j, p.crashes.allowed(j.client, all, p.members))
 	}
 	return p.crashes.heirs(j, all, p.members)
+}
+
+// hasHeir reports whether a job could move from its home. The caller holds p.mu.
+func (p *Pool) hasHeir(j *job, except []*member) bool {
+	if j.lost.member != nil {
+		return false
+	}
+	j.lost = j.home
+	defer func() { j.lost = candidate{} }()
+	return len(p.allowedFor(j, except)) > 0
 }
 
 // release undoes place, once the choice has ended. read is false if the server never got it.

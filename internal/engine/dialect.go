@@ -18,9 +18,9 @@ import (
 
 // The values of [wire.Profile.Engine] that this package gives to new profiles.
 const (
-	LlamaCpp = "llama.cpp/3"
-	VLLM     = "vllm/4"
-	SGLang   = "sglang/4"
+	LlamaCpp = "llama.cpp/4"
+	VLLM     = "vllm/5"
+	SGLang   = "sglang/5"
 )
 
 // These are the engines of earlier profiles. Their answers keep the rules that they were declared with.
@@ -31,12 +31,23 @@ const (
 	secondLlamaCpp = "llama.cpp/2"
 	secondVLLM     = "vllm/2"
 	secondSGLang   = "sglang/2"
+	thirdLlamaCpp  = "llama.cpp/3"
 	thirdVLLM      = "vllm/3"
 	thirdSGLang    = "sglang/3"
+	fourthVLLM     = "vllm/4"
+	fourthSGLang   = "sglang/4"
 )
 
 // Serves reports whether a profile's engine is one that this package speaks to.
 func Serves(p *wire.Profile) bool { return dialects[p.Engine] != nil }
+
+// Successor returns the engine that a profile would have if it were made again, or "" if it has that one already.
+func Successor(p *wire.Profile) string {
+	if d := dialects[p.Engine]; d != nil && engineOwnedBy(d.owner) != p.Engine {
+		return engineOwnedBy(d.owner)
+	}
+	return ""
+}
 
 // A dialect is what differs between the engines. It has nothing to do with the two APIs that a tap serves to clients.
 //
@@ -84,8 +95,8 @@ type dialect struct {
 	morePinned string
 	// alwaysCounts asks for counts with every token, even in a replay, since the adapter may end the answer itself.
 	alwaysCounts bool
-	// mustNotJoin says that the engine's text can depend on whether it sends several tokens in one event.
-	mustNotJoin bool
+	// tokensFollowText says that a step's tokens may come in an event after its text: see joins.go.
+	tokensFollowText bool
 	// choosesGrammarLibrary says that the engine lets a request choose that for all later ones, unless a flag has.
 	choosesGrammarLibrary bool
 	// byInput matches the errors that are known to depend on the input alone.
@@ -100,12 +111,22 @@ type dialect struct {
 	continuesQuietly bool
 	// countsLackEffort says that a count must be given the template's variables that reasoning_effort sets in a chat.
 	countsLackEffort bool
+	// chatsLackEffort says the same of every request: the engine would let its own flag decide whether the model thinks.
+	chatsLackEffort bool
+	// countsLackReasoning says that a count reads earlier reasoning only under the name "reasoning".
+	countsLackReasoning bool
+	// variables is more of the chat template's, which a flag could otherwise set. A client's own come later, and so win.
+	variables string
+	// mendsMessages says that the messages go through mend.go.
+	mendsMessages bool
 	// stopsCalls says that the adapter notes a stop string that has ended a call.
 	stopsCalls bool
 	// countsReasoning says that the adapter counts the tokens of reasoning, if the engine does not.
 	countsReasoning bool
 	// schemaHidesTools says that the engine calls no tool if a response format has a schema.
 	schemaHidesTools bool
+	// asksFreelyFirst says that every response format beside tools takes the two steps of jsonmode.go, and not only json_object.
+	asksFreelyFirst bool
 	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
 	ignoresJSONObject bool
 }
@@ -116,6 +137,7 @@ var dialects = map[string]*dialect{
 		rejectsWith500: true, ignoresNamedTool: true, rules: latestRules, ignoresJSONObject: true, dropsHeldText: true, byInput: llamaCppByInput,
 		replaysAsk: askForDrafts, countPath: chatPath + "/input_tokens", renderPath: "/apply-template",
 		holdsCalls: true, continuesQuietly: true, countsReasoning: true, schemaHidesTools: true, pulsePath: "/lora-adapters",
+		asksFreelyFirst: true, mendsMessages: true, chatsLackEffort: true, variables: `,"preserve_reasoning":true`,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","min_p","top_k","top_p"],` +
 			`"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -126,14 +148,16 @@ var dialects = map[string]*dialect{
 	},
 	VLLM: {
 		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
-		rules: depthRule, mustNotJoin: true, choosesGrammarLibrary: true, byInput: vllmByInput,
+		rules: depthRule, choosesGrammarLibrary: true, byInput: vllmByInput,
 		draftMetrics: "vllm:spec_decode_", countPath: "/tokenize", echoes: true, usualStops: 4, pulsePath: "/v1/pulse",
 		renderPath: "/tokenize", holdsCalls: true, countsLackEffort: true, stopsCalls: true, countsReasoning: true,
+		schemaHidesTools: true, asksFreelyFirst: true, mendsMessages: true, countsLackReasoning: true,
 		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"min_tokens":0`,
 	},
 	SGLang: {
 		owner: "sglang", aboutPath: "/server_info", repetitionPenalty: "repetition_penalty", rules: depthRule,
-		noTopK: widestTopK, oneSampler: true, byInput: sglangByInput, settings: answerSettings,
+		noTopK: widestTopK, oneSampler: true, byInput: sglangByInput, settings: answerSettings, tokensFollowText: true,
+		schemaHidesTools: true, asksFreelyFirst: true, mendsMessages: true,
 		pinned: `"logprobs":true,"top_logprobs":%d,"min_tokens":0`,
 	},
 }
@@ -144,7 +168,13 @@ func init() {
 		d.gatewayRules, d.rules, d.dropsHeldText, d.morePinned = max(d.rules, d.gatewayRules), r, false, ""
 		return &d
 	}
-	for name, latest := range map[string]string{secondLlamaCpp: LlamaCpp, secondVLLM: VLLM} {
+	for name, latest := range map[string]string{thirdLlamaCpp: LlamaCpp, fourthVLLM: VLLM, fourthSGLang: SGLang} {
+		d := *dialects[latest]
+		d.schemaHidesTools, d.asksFreelyFirst, d.mendsMessages = name == thirdLlamaCpp, false, false
+		d.chatsLackEffort, d.countsLackReasoning, d.variables = false, false, ""
+		dialects[name] = &d
+	}
+	for name, latest := range map[string]string{secondLlamaCpp: thirdLlamaCpp, secondVLLM: fourthVLLM} {
 		d := *dialects[latest]
 		d.gatewayRules, d.rules = d.rules, min(d.rules, secondRules)
 		d.holdsCalls, d.continuesQuietly, d.countsLackEffort, d.stopsCalls = false, false, false, false
@@ -153,8 +183,8 @@ func init() {
 	}
 	dialects[firstLlamaCpp] = earlier(secondLlamaCpp, firstRules)
 	dialects[firstVLLM] = earlier(secondVLLM, noRules)
-	dialects[thirdVLLM] = dialects[VLLM] // Only what their profiles state differs: see vllm.go.
-	third := *dialects[SGLang]
+	dialects[thirdVLLM] = dialects[fourthVLLM] // Only what their profiles state differs: see vllm.go.
+	third := *dialects[fourthSGLang]
 	third.settings = thirdAnswerSettings
 	dialects[thirdSGLang] = &third
 	second := third
@@ -220,7 +250,8 @@ func (d *dialect) request(x *link.Exchange, modelID string, likeliest int, maxTo
 	day := x.Date.Time()
 	body = fmt.Appendf(body, `"chat_template_kwargs":{"date_string":%q,"datetime":%q,"current_date":%q,"strftime_now":"hidden"`,
 		day.Format("02 Jan 2006"), day.Format("Jan 02 2006"), day.Format("2006-01-02"))
-	if d.countsLackEffort && d.counts() {
+	body = append(body, d.variables...)
+	if d.chatsLackEffort || d.countsLackEffort && d.counts() {
 		body = appendEffort(body, x.Prompt)
 	}
 	if clients, ok := bytes.CutPrefix(prompt, []byte(`{"chat_template_kwargs":{"`)); ok { // the client's variables join ours
@@ -238,7 +269,7 @@ func appendEffort(variables, prompt []byte) []byte {
 		Effort    jsontext.Value            `json:"reasoning_effort"`
 		Variables map[string]jsontext.Value `json:"chat_template_kwargs"`
 	}
-	if readOptions(prompt, &options) != nil || options.Effort == nil {
+	if !hasOption(prompt, `"reasoning_effort":`) || readOptions(prompt, &options) != nil || options.Effort == nil {
 		return variables
 	}
 	if options.Variables["enable_thinking"] == nil {
@@ -265,6 +296,10 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	if d.dropsHeldText {
 		prompt = withoutStops(prompt)
 	}
+	if d.countsLackReasoning && d.counts() {
+		options, messages := split(prompt)
+		prompt = append(options, bytes.ReplaceAll(messages, []byte(`,"reasoning_content":`), []byte(`,"reasoning":`))...)
+	}
 	var options formatOptions
 	if d.schemaHidesTools && hasOption(prompt, `"response_format":`) && readOptions(prompt, &options) != nil {
 		return nil, errBadPrompt
@@ -274,7 +309,7 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 		if d.ignoresJSONObject {
 			prompt = requireObject(prompt)
 		}
-	case choice != `"auto"`: // There must be a call, so the format has nothing to shape.
+	case choice != `"auto"`, d.asksFreelyFirst: // There must be a call, or there may be one, and a format would prevent it.
 		before, _ := split(prompt)
 		at := bytes.LastIndex(before, options.Format)
 		prompt = slices.Concat(prompt[:at], []byte(`{"type":"text"}`), prompt[at+len(options.Format):])

@@ -36,8 +36,9 @@ func TestWhatADialectSendsAndRejectsNeverChanges(t *testing.T) {
 	}
 	want := map[string]string{
 		firstLlamaCpp: "70f896107e116a95", secondLlamaCpp: "1624c40491ec5fd1", firstSGLang: "d3782bd103d003ef", firstVLLM: "4b18b438c5ad73b5",
-		secondSGLang: "8480ddef90b23564", secondVLLM: "0e4b0496e1bcebab", SGLang: "471b9d7211e7414c",
-		LlamaCpp: "87496ae96237d801", VLLM: "0e4b0496e1bcebab",
+		secondSGLang: "8480ddef90b23564", secondVLLM: "0e4b0496e1bcebab", fourthSGLang: "471b9d7211e7414c",
+		thirdLlamaCpp: "87496ae96237d801", fourthVLLM: "0e4b0496e1bcebab",
+		LlamaCpp: "0e18fd8d2e7d7a52", VLLM: "0e4b0496e1bcebab", SGLang: "471b9d7211e7414c",
 		thirdVLLM: "0e4b0496e1bcebab", thirdSGLang: "471b9d7211e7414c",
 	}
 	for _, name := range slices.Sorted(maps.Keys(want)) {

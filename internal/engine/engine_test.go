@@ -72,6 +72,14 @@ func event(delta string, tokens ...int) string {
 	return `data: {"id":"chosen-by-the-engine","choices":[{"delta":{` + delta + `},"logprobs":{"content":[` + strings.Join(list, ",") + "]}}]}\n\n"
 }
 
+// tokens returns an event without text for each token.
+func tokens(ids ...int) (events string) {
+	for _, id := range ids {
+		events += event(``, id)
+	}
+	return events
+}
+
 func call(index int, name, arguments string) string {
 	return event(fmt.Sprintf(`"tool_calls":[{"index":%d,"id":"chosen-by-the-engine","function":{"name":%q,"arguments":%q}}]`, index, name, arguments), 9)
 }
@@ -162,6 +170,8 @@ var responses = []struct {
 	{"a hidden model", VLLM, 404, "", "", wire.Forbidden},
 	{"long headers", VLLM, 431, "", "", wire.Rejected},
 	{"a full queue", SGLang, 429, "", "", wire.Overloaded},
+	{"vLLM's full queue", VLLM, 503, `{"error":{"code":503,"message":"The engine is currently busy and cannot accept new requests."}}`, "", wire.Overloaded},
+	{"SGLang's full queue", SGLang, 200, `data: {"error":{"code":503,"message":"The request queue is full."}}` + "\n\n", "", wire.Overloaded},
 	{"loading", LlamaCpp, 503, "", "", wire.Unavailable},
 	{"a redirect", LlamaCpp, 307, "", "", wire.Unavailable},
 	{"a bad schema", VLLM, 400, `{"error":{"message":"Failed to transform json schema into a grammar: SECRET"}}`, "", wire.Rejected},
@@ -175,7 +185,7 @@ var responses = []struct {
 	{"a proxy's full disk", VLLM, 500, "<html>500 Internal Server Error</html>", "", wire.Unavailable},
 	{"a proxy's filter", LlamaCpp, 400, "", "", wire.Rejected},
 	{"no room for a token", VLLM, 400, `{"error":{"message":"max_tokens must be at least 1, got 0."}}`, "", wire.ContextTooLong},
-	{"an error after joined tokens", SGLang, 200, event(`"content":"Hello"`, 1, 2) + `data: {"error":{"code":400}}` + "\n\n", "Hello", wire.Rejected},
+	{"an unknown rejection in a stream", SGLang, 200, hello + `data: {"error":{"code":400}}` + "\n\n", "Hello", wire.Rejected},
 	{"too long for SGLang", SGLang, 400, `{"message":"The input (120 tokens) is longer than the model's context length (100 tokens)."}`, "", wire.ContextTooLong},
 }
 
@@ -194,8 +204,10 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 
 			s, m := scripted(t, Options{}, respond(r.status, r.body)), declared(r.engine)
 			served, want := serve(t, m, exchange(true), nil, s), r.finish
-			if want == wire.Aborted || want == wire.Unavailable {
+			if r.name == "an unknown error in a stream" { // Only there has the engine itself complained of the request.
 				want = wire.Rejected
+			} else if want == wire.Aborted || want == wire.Unavailable {
+				want = wire.Overloaded
 			}
 			if string(served.Text) != r.text || served.Finish != want {
 				t.Errorf("from a server that passes its check, got %q and %v, want %q and %v", served.Text, served.Finish, r.text, want)
@@ -215,7 +227,7 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 			// Only what every server of the profile would make of the input may count against an operator that answered it.
 			inputsFault := r.finish == wire.Rejected || r.finish == wire.ContextTooLong
 			thisServers := strings.HasPrefix(r.name, "a proxy's") || strings.HasPrefix(r.name, "an unknown") ||
-				slices.Contains([]string{"a late refusal", "long headers", "an error after joined tokens"}, r.name)
+				slices.Contains([]string{"a late refusal", "long headers"}, r.name)
 			if errors.Is(err, inference.ErrImpossible) != (inputsFault && !thisServers) {
 				t.Errorf("the replay's error is of the wrong kind: %v", err)
 			}
@@ -285,12 +297,12 @@ func TestAnUnstreamedAnswerIsCollated(t *testing.T) {
 	}
 }
 
-// SGLang may join chunks when its reader is slow, so two honest engines can divide one answer differently.
+// A server that joins tokens is not used, but hashes still do not depend on which event has the text of which token.
 func TestHashesDoNotDependOnHowTokensAreChunked(t *testing.T) {
 	m, x := declared(SGLang), exchange(true)
 	a, b, c := event(`"content":"a"`, 1), event(``, 2)+event(`"content":"b"`, 3), event(`"content":"c"`, 4)
 	var servers []*Server
-	for _, stream := range []string{a + b + c, event(`"content":"abc"`, 1, 2, 3, 4), a + event(`"content":"bc"`, 2, 3, 4)} {
+	for _, stream := range []string{a + b + c, tokens(1, 2, 3) + event(`"content":"abc"`, 4), a + tokens(2, 3) + event(`"content":"bc"`, 4)} {
 		servers = append(servers, scripted(t, Options{}, respond(200, stream+ending("stop", 4))))
 	}
 	whole := serve(t, m, x, nil, servers[0])
@@ -476,4 +488,15 @@ func TestAResponseThatIsNotHTTPIsNotQuoted(t *testing.T) {
 			t.Errorf("%q gives the error %v", response, err)
 		}
 	}
+}
+
+// inProcess returns a server with a handler for each path.
+func inProcess(t *testing.T, handlers map[string]http.HandlerFunc) *Server {
+	mux := http.NewServeMux()
+	for path, handler := range handlers {
+		mux.Handle(path, handler)
+	}
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return mustServer(t, server.URL, Options{})
 }

@@ -26,6 +26,7 @@ type definitions struct {
 	Tools []struct {
 		Function definition `json:"function"`
 	} `json:"tools"`
+	Choice jsontext.Value `json:"tool_choice"`
 	Format *struct {
 		JSONSchema definition `json:"json_schema"`
 	} `json:"response_format"`
@@ -40,13 +41,17 @@ func definitionsOf(prompt []byte) (d definitions, err error) {
 
 // promisesSchema reports whether [Fits] may have anything to check.
 func promisesSchema(prompt []byte) bool {
-	return hasOption(prompt, `"response_format":`) || hasOption(prompt, `"strict":true`)
+	return hasOption(prompt, `"response_format":`) || hasOption(prompt, `"strict":true`) ||
+		hasOption(prompt, `"tool_choice":"required"`) || hasOption(prompt, `"tool_choice":{`)
 }
 
-// Fits reports whether an answer that the model has ended obeys its prompt's response format and strict tools.
+// Fits reports whether an answer that the model has ended obeys its prompt's response format, strict tools and demand for a call.
 func Fits(prompt, text []byte) bool {
 	all, _ := definitionsOf(prompt) // An engine has read them.
 	content, calls := readText(text)
+	if len(calls) == 0 && (all.Choice.Kind() == '{' || string(all.Choice) == `"required"`) {
+		return false
+	}
 	v := newValidator()
 	if len(calls) == 0 && all.Format != nil {
 		format := all.Format.JSONSchema

@@ -91,7 +91,7 @@ func TestTemplatesReadTheCommittedDate(t *testing.T) {
 		`{{- date_string + "/" + datetime + "/" + current_date }}`))
 	written := startLlama(t, withTemplate(t, `{{- "04 Feb 1970/Feb 04 1970/1970-02-04" }}`))
 	m, x := describe(t, reads), exchange(true)
-	m.Template, x.Date = wire.Hash{}, 34 // so that both servers may replay it
+	m.Template, m.Build, x.Date = wire.Hash{}, "", 34 // so that both servers may replay it
 	want := replay(t, written, m, x)
 	if got := replay(t, reads, m, x); !bytes.Equal(got.Metadata, want.Metadata) {
 		t.Errorf("the template did not get the exchange's date: %q, want %q", got.Text, want.Text)
@@ -175,6 +175,9 @@ func TestWhatTheEngineRejectsForItsInputCannotHaveBeenAnswered(t *testing.T) {
 	} {
 		x.Prompt = []byte(prompt)
 		m := declared(LlamaCpp)
+		if prompt == afterCall(`not JSON`) { // Later dialects mend that.
+			m.Engine = thirdLlamaCpp
+		}
 		m.Context = enginetest.Context
 		if err := replayError(t, s, m, x); !errors.Is(err, inference.ErrImpossible) {
 			t.Errorf("%.200s gives %v", prompt, Explain(err))

@@ -56,7 +56,7 @@ func TestAFailureIsTheOperatorsOnlyIfClientsCannotExplainIt(t *testing.T) {
 		restartTime  time.Duration
 		failed, next wire.FinishReason
 	}{
-		"it hangs up on one request":        {hangingUp, answering, 0, wire.Rejected, wire.Stop},
+		"it hangs up on one request":        {hangingUp, answering, 0, wire.Overloaded, wire.Stop},
 		"it has no slot for one request":    {queueing, answering, 0, wire.Overloaded, wire.Stop},
 		"a proxy gives up waiting for it":   {respond(504, ""), answering, 0, wire.Overloaded, wire.Stop},
 		"it has no slot for the check":      {queueing, queueing, 0, wire.Overloaded, wire.Overloaded},
@@ -94,8 +94,9 @@ func TestAServerThatStaysDownIsTheOperators(t *testing.T) {
 	}
 }
 
-func TestARequestThatAServerHasReadIsSentNowhereAgain(t *testing.T) {
-	for _, failing := range []http.HandlerFunc{hangingUp, respond(200, hello), respond(503, "")} {
+// Such a request has its client's key, and would be billed twice.
+func TestARequestThatAServerHasReadAndNotBegunIsSentNowhereAgain(t *testing.T) {
+	for _, failing := range []http.HandlerFunc{hangingUp, respond(200, ""), respond(503, "")} {
 		var sent atomic.Int32
 		count := func(w http.ResponseWriter, r *http.Request) { sent.Add(1); failing(w, r) }
 		serve(t, declared(VLLM), exchange(false), nil, scripted(t, Options{}, count), scripted(t, Options{}, count))

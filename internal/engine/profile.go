@@ -30,7 +30,7 @@ var plainPrompts = []string{
 }
 
 // featurePrompts has a prompt for each feature that a server may lack. The feature is accepted if the server
-// answers the prompt, which then becomes a known answer.
+// answers the prompt, which then becomes a known answer. Tools and images must also reach the model: see reach.go.
 var featurePrompts = map[wire.Feature]string{
 	wire.Tools: `{"tools":[{"type":"function","function":{"name":"get_weather","parameters":{"type":"object","properties":{"city":{"type":"string"}},"required":["city"]}}}],` +
 		`"messages":[{"role":"user","content":"What is the weather in Oslo?"}]}`,
@@ -61,6 +61,10 @@ func longKnownPrompt(context uint32) string {
 
 // continuedPrompt shows whether a last message from the assistant is continued, which can depend on a flag.
 const continuedPrompt = `{"messages":[{"role":"user","content":"What is a lake?"},{"role":"assistant","content":"A lake is"}]}`
+
+// reasonedPrompt shows whether the model reads its reasoning of earlier turns, which can depend on a flag.
+const reasonedPrompt = `{"messages":[{"role":"user","content":"What is a pond?"},` +
+	`{"role":"assistant","content":"A small lake.","reasoning_content":"It has water, and is small."},{"role":"user","content":"And a sea?"}]}`
 
 // mostStopsPrompt has as many stop strings as a tap admits. As a known answer, it keeps out a server that takes fewer.
 const mostStopsPrompt = `{"stop":["#0","#1","#2","#3","#4","#5","#6","#7","#8","#9","#a","#b","#c","#d","#e","#f"],` +
@@ -93,6 +97,9 @@ func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error)
 	}
 	if st.parent != "" {
 		m.Build += ", with a LoRA adapter on " + st.parent
+	}
+	if st.checksum != "" {
+		m.Build += checksumStart + st.checksum
 	}
 	m.Weights = st.weights
 	if s.local && st.weightsPath != "" {
@@ -140,14 +147,20 @@ func (s *Server) addChats(ctx context.Context, m *wire.Model) error {
 		if featurePrompts[f] == "" {
 			continue
 		}
-		err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: featurePrompts[f]})
+		err := s.checkReaches(ctx, m, featurePrompts[f])
+		if err == nil {
+			err = s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: featurePrompts[f]})
+		}
 		if IsRejection(err) {
 			m.Accepts = slices.DeleteFunc(m.Accepts, func(other wire.Feature) bool { return other == f })
 		} else if err != nil {
 			return fmt.Errorf("trying %s on the engine at %s: %w", f, s, Explain(err))
 		}
 	}
-	for _, err := range []error{s.addResult(ctx, m), s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: continuedPrompt})} {
+	for _, err := range []error{
+		s.addResult(ctx, m), s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: continuedPrompt}),
+		s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: reasonedPrompt}), s.addLateSystem(ctx, m),
+	} {
 		if err != nil && !IsRejection(err) {
 			return fmt.Errorf("trying a rare kind of message on the engine at %s: %w", s, Explain(err))
 		}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
@@ -30,6 +31,7 @@ type refusal struct {
 	byInput  bool              // every server with the same profile would have stopped at the same point
 	ofOutput bool              // it is about the text that the model gave, so another seed may do better
 	doubtful bool              // it is a 500 in unknown words, so the server may just as well be failing
+	ofProxy  bool              // it is not JSON, as all an engine's errors are
 }
 
 func (r *refusal) Error() string { return r.what }
@@ -63,6 +65,13 @@ func refusalIn(err error) wire.FinishReason {
 func isDoubtful(err error) bool {
 	r, ok := errors.AsType[*refusal](err)
 	return ok && r.doubtful
+}
+
+// mayBeTheInputs reports whether a failure is one that a bad request can cause: the engine itself has answered with an error
+// that says nothing of its own state. A connection that breaks, a proxy's error and a shortage say nothing about the request.
+func mayBeTheInputs(err error) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.doubtful && !r.ofProxy
 }
 
 // badLuck reports whether a server has rejected x over tokens that the client had no say in: the tap chose the seed,
@@ -118,6 +127,9 @@ var (
 	engineFailed = regexp.MustCompile(`^(EngineCore encountered an issue|The server had an error while|` +
 		`Context size has been exceeded|Invalid input batch|Compute error|` +
 		`(pre_|post_)?decode\(\) failed)`)
+
+	// vLLM and SGLang say these, with status 503, if their queues are as long as their flags allow.
+	queueIsFull = regexp.MustCompile(`^(The engine is currently busy|The engine has reached its prefill token backlog|The request queue is full)`)
 
 	// llama.cpp says these if it cannot parse what its model has written, or if that is not UTF-8.
 	unparsedOutput = regexp.MustCompile(`^(got exception: )?` +
@@ -176,7 +188,7 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 		return &refusal{reason: wire.Forbidden, what: fmt.Sprintf("the engine denies this API key the model, with status %d", status), detail: detail}
 	case status == http.StatusTooManyRequests && retryAfter != "":
 		return &refusal{reason: overQuota(retryAfter), what: "the engine says that this API key is over its quota", detail: detail}
-	case status == http.StatusTooManyRequests:
+	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable && queueIsFull.MatchString(detail):
 		return &refusal{reason: wire.Overloaded, what: "the engine is overloaded", detail: detail}
 	case status == http.StatusGatewayTimeout: // a proxy has given up before we did
 		return errTimeout
@@ -194,7 +206,7 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 		return &refusal{
 			reason: wire.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
 			byInput: known, doubtful: !known && status == http.StatusInternalServerError,
-			ofOutput: unparsedOutput.MatchString(detail),
+			ofOutput: unparsedOutput.MatchString(detail), ofProxy: !jsontext.Value(body).IsValid(lenient),
 		}
 	}
 	return fmt.Errorf("the engine fails with status %d", status)

@@ -8,7 +8,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file carries an answer on, once, when its server dies.
+// This file carries an answer on, once, when its server dies or the connection to it breaks.
 //
 // Another server of the same profile answers from the start, and the gateway emits only what is new. The tap sees one
 // exchange with a pause in it. So nothing is drawn or credited twice, and the operator gets no choice that it lacked.
@@ -21,7 +21,7 @@ type splice struct {
 	given  link.Piece // that; once the first server is lost, what the second has yet to give again
 	next   link.Piece // what the second has given beyond that, and is not yet emitted
 
-	hung    bool // the first server has stopped giving tokens, though it may still be in service
+	dropped bool // the first server has lost the answer, though it may still be in service
 	resumed bool // it has been given up
 	differs bool // the second server's answer has another start
 }

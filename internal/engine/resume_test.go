@@ -47,7 +47,7 @@ func TestAnAnswerGoesOnOnlyIfTheSecondServerBeginsItExactlyAlike(t *testing.T) {
 		whole  bool
 	}{
 		"the same":         {second: start + end, whole: true},
-		"in other chunks":  {second: say("a", 1, 2) + say("bcdef", 3) + ending("stop", 3), whole: true},
+		"in other chunks":  {second: say("", 1) + say("a", 2) + say("bcdef", 3) + ending("stop", 3), whole: true},
 		"only the end":     {second: start + ending("stop", 2), whole: true},
 		"other text":       {second: say("ab", 1) + say("cX", 2) + end},
 		"another state":    {second: say("ab", 1) + say("cd", 4) + end},

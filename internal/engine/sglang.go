@@ -67,7 +67,7 @@ const roomForFlags = 200
 
 // statedFlags returns a server's flags as a profile of the given engine states them. Those that do not fit are stood for by a hash.
 func statedFlags(engine, flags string) string {
-	if engine != SGLang || len(flags) <= roomForFlags {
+	if engine != SGLang && engine != fourthSGLang || len(flags) <= roomForFlags {
 		return flags
 	}
 	const more = " and more with the hash "

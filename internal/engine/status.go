@@ -24,12 +24,13 @@ type status struct {
 	modelID string // its own name for the model
 	context uint32 // for one request
 
-	routed  bool      // the rest is what a router's worker says; see smg.go
-	run     string    // see run.go
-	loaded  string    // the model's checksum; see readRun
-	size    uint64    // of the weights; only llama.cpp gives it
-	weights wire.Hash // of what it has loaded; only the plugin for vLLM gives it
-	parent  string    // the base model's name, if the model is a LoRA adapter
+	routed   bool      // the rest is what a router's worker says; see smg.go
+	run      string    // see run.go
+	loaded   string    // the model's checksum, if each response has it; see readRun
+	checksum string    // the same, even if only a router's worker gives it
+	size     uint64    // of the weights; only llama.cpp gives it
+	weights  wire.Hash // of what it has loaded; only the plugin for vLLM gives it
+	parent   string    // the base model's name, if the model is a LoRA adapter
 
 	build       string
 	template    string // only llama.cpp gives it
@@ -140,6 +141,7 @@ func (s *Server) ownStatus(ctx context.Context, name string) (status, error) {
 	}
 	st := status{engine: engineOwnedBy(m.OwnedBy), modelID: m.ID, context: max(m.MaxModelLen, m.Meta.Context)}
 	st.weights, st.parent, st.run, st.loaded, st.size = m.Weights, m.Parent, s.runs.only(), m.loaded, m.Meta.Size
+	st.checksum = m.loaded
 	st.routed = st.context == 0 && slices.Contains(smgOwners, m.OwnedBy)
 	for _, other := range list {
 		if other.ID == m.Parent {
@@ -203,8 +205,27 @@ func (s *Server) checkedStatus(ctx context.Context, m *wire.Model) (status, erro
 		return st, differs("its build is %q, and that of %s is %q%s", st.build, m.Name, m.Build, hint)
 	case st.template != "" && m.Template != wire.Hash{} && !isTemplate(m.Template, st.template):
 		return st, differs("its chat template is not that of %s%s", m.Name, hint)
+	case differ(st.checksum, statedChecksum(&m.Profile)):
+		return st, differs("the checksum of its weights and chat template is %s, and that of %s is %s", st.checksum, m.Name, statedChecksum(&m.Profile))
 	}
 	return st, nil
+}
+
+// checksumStart comes before the checksum in a profile's build. A known answer reads only some of the weights, and takes only
+// some of a template's branches. The checksum covers them all.
+const checksumStart = ", loaded="
+
+var checksumInBuild = regexp.MustCompile(checksumStart + `\w+`)
+
+// HidesWeights reports whether the server answers, and its responses lack the checksum of a model.
+func (s *Server) HidesWeights(ctx context.Context, name string) bool {
+	st, err := s.status(ctx, name)
+	return err == nil && st.loaded == ""
+}
+
+// statedChecksum returns the checksum that a profile's server gave, or "" if it gave none.
+func statedChecksum(p *wire.Profile) string {
+	return strings.TrimPrefix(checksumInBuild.FindString(p.Build), checksumStart)
 }
 
 // firstVersions matches the start of a build that is a version as each engine reports it.
@@ -293,12 +314,13 @@ func confusable(p, q *wire.Profile) bool {
 	}
 	// What only one of them states may differ too.
 	templates := p.Template != q.Template && (!unsure || !differ(p.Template, q.Template))
-	return templates || p.Weights != q.Weights || p.Tokenizer != q.Tokenizer || otherFlags(p, q) || p.Hardware != q.Hardware || p.Build != q.Build
+	return templates || p.Weights != q.Weights || p.Tokenizer != q.Tokenizer || otherFlags(p, q) || p.Hardware != q.Hardware ||
+		checksumInBuild.ReplaceAllString(p.Build, "") != checksumInBuild.ReplaceAllString(q.Build, "")
 }
 
 // statesFlags reports whether a profile's flags begin with what its server reports, which nodes compare.
 func statesFlags(p *wire.Profile) bool {
-	return dialects[p.Engine].settings != nil || p.Engine == VLLM && statedSizes.MatchString(p.Flags)
+	return dialects[p.Engine].settings != nil || (p.Engine == VLLM || p.Engine == fourthVLLM) && statedSizes.MatchString(p.Flags)
 }
 
 // otherFlags reports whether two profiles may describe servers with different flags. A later dialect reads more of a server's flags

@@ -22,7 +22,7 @@ func TestEachEngineNotesTheStopStringThatEndedAnAnswer(t *testing.T) {
 	}{
 		{VLLM, endsWith(`"stop_reason":"!",`), noted, wire.Stop},
 		{VLLM, endsWith(`"stop_reason":null,`), "Hello", wire.Stop},
-		{VLLM, endsWith(""), "Hello", wire.Rejected}, // a proxy has dropped the member, which a replay would get
+		{VLLM, endsWith(""), "Hello", wire.Overloaded}, // a proxy has dropped the member, which a replay would get
 		{SGLang, endsWith(`"matched_stop":"!",`), noted, wire.Stop},
 		{SGLang, endsWith(`"matched_stop":2,`), "Hello", wire.Stop},
 		{LlamaCpp, withStop, noted, wire.Stop},

@@ -47,7 +47,13 @@ func (s *Server) addTextTasks(ctx context.Context, m *wire.Model) error {
 		if !slices.Contains(probe.owners, dialects[m.Engine].owner) {
 			continue
 		}
-		err := s.addTaskAnswer(ctx, m, probe.prompt)
+		var err error
+		if slices.Contains(probe.features, wire.CountTokens) {
+			err = s.checkCounts(ctx, m)
+		}
+		if err == nil {
+			err = s.addTaskAnswer(ctx, m, probe.prompt)
+		}
 		if err == nil {
 			m.Accepts = append(m.Accepts, probe.features...)
 		} else if !lacksTask(err) {

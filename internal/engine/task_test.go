@@ -37,6 +37,7 @@ func TestLlamaDoesWhatEachTaskAsks(t *testing.T) {
 	s := startLlama(t, enginetest.Config{Flags: last})
 	nudged := startLlama(t, enginetest.Config{Flags: last, Weights: enginetest.Nudged(t)})
 	m := describe(t, s)
+	m.Build = "" // so that both servers may replay it
 	answer := func(s *Server, prompt string) (whole link.Piece) {
 		x := &link.Exchange{Request: link.Request{Model: m.Name, MaxTokens: taskRoom, TopP: 1, Prompt: []byte(prompt)}}
 		_, err := s.Replayer(m).Replay(t.Context(), x, nil, func(p *link.Piece) bool { whole.Extend(p); return true })

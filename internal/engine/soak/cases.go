@@ -111,6 +111,9 @@ var kinds = []kind{
 		b.after = `,{"role":"assistant","content":"","tool_calls":[{"id":"call_1","type":"function","function":{"name":"get_weather","arguments":"{\"city\":\"Oslo\"}"}}]},` +
 			`{"role":"tool","content":` + quote(fmt.Sprint(b.IntN(30), " degrees")) + `,"tool_call_id":"call_1"}`
 	}},
+	{"earlier reasoning", nil, func(b *builder) { // a flag can decide whether the model reads it
+		b.before = message("user", "What is a "+b.word()+"?") + `,{"role":"assistant","content":"A word.","reasoning_content":` + quote(b.words(8)) + "},"
+	}},
 	{"cut tool call", needs(wire.Tools), func(b *builder) {
 		b.toolCall()
 		if b.IntN(2) == 0 {

@@ -131,6 +131,8 @@ func Run(ctx context.Context, c Config) (Report, Reach, error) {
 	}
 	r := &run{Config: c, batch: batchMeter{Engine: pool}, next: c.Requests}
 	if c.Climb {
+		c.Serve.ProvokeJoin(ctx, c.Model)
+		c.Replay.ProvokeJoin(ctx, c.Model)
 		r.climb(ctx)
 	}
 	r.mix(ctx)
