@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/enginetest"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // These tests are of requests that an engine would answer with another meaning, or refuse, if it got them as they are.
@@ -207,4 +209,17 @@ func TestWhatADialectMendsNeverChanges(t *testing.T) {
 			t.Errorf("%s has the hash %s, want %s", name, got, want[name])
 		}
 	}
+}
+
+func TestUnderAnEarlierProfileNoFlagConvicts(t *testing.T) {
+	t.Parallel()
+	const template = "GLM-4.7-Flash"
+	m, x := declared(thirdLlamaCpp), greedy(reasonedPrompt)
+	m.Context = enginetest.Context
+	served := serve(t, m, x, nil, startLlama(t, underTemplate(t, template, "--no-reasoning-preserve")))
+	var broken error
+	if !bytes.HasPrefix(replay(t, startLlama(t, underTemplate(t, template)), m, x).Metadata, served.Metadata) {
+		broken = errors.New("an honest answer would be a mismatch")
+	}
+	knownbug.Shows(t, broken, "mismatch")
 }

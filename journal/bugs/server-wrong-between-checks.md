@@ -14,7 +14,7 @@ The mismatch is true, so this is now among [the limits](../../docs/limits.md#ans
 | Compute every answer again alone before it is released | That is a server with batches of one, at twice the cost and with no streaming. An operator can run the cheaper of the two today |
 | Compare with a tolerance | It would pass weights that are changed a little |
 
-**Fix.** Partial. Nodes now catch [servers that differ in most batches](server-right-only-while-idle.md), and [changes of weights](weights-changed-under-a-gateway.md). We give up on the rest.
+**Fix.** Partial. Nodes now catch [servers that differ in most batches](server-right-only-while-idle.md), and [changes of weights](weights-changed-under-a-gateway.md). A profile now also [states the checksum](checksum-was-not-in-the-profile.md) that our builds name. We give up on the rest.
 
 **Cost.** None beyond those entries'.
 

@@ -205,3 +205,31 @@ func TestThePluginsPortablePartNamesTheWeightsAndIdlesOnVLLMsOwnWorker(t *testin
 		t.Error(err)
 	}
 }
+
+// On a processor, vLLM's own arithmetic depends on the batch for SmolLM2, as that of a GPU might.
+func TestAServerOfThePluginsPortablePartStartsOnlyIfItsBatchesChangeNoBit(t *testing.T) {
+	longtest.Only(t)
+	for slots, want := range map[int]string{1: "has passed its self-test", 16: "answers here depend on the batch"} {
+		server := enginetest.Launch(t, enginetest.Config{VLLM: true, Portable: true, SmolLM2: true, Slots: slots, Context: 256})
+		if server.Starts() != (slots == 1) || !strings.Contains(server.Log(), want) {
+			t.Errorf("with batches of %d:\n%s", slots, server.Log())
+		}
+		server.Kill()
+	}
+}
+
+func TestAJoinIsProvokedInAVLLMThatLacksTheMiddleware(t *testing.T) {
+	longtest.Only(t)
+	for stock, joins := range map[string]bool{"fastest": true, "1": false} {
+		t.Setenv("STOCK", stock)
+		server := enginetest.Start(t, enginetest.Config{VLLM: true})
+		client, _ := engine.NewServer(server.URL, engine.Options{})
+		client.ProvokeJoin(t.Context(), &wire.Model{Name: name, Profile: wire.Profile{
+			Engine: engine.VLLM, Context: enginetest.Context, MetadataPerToken: 2, Accepts: wire.Features,
+		}})
+		if client.JoinsTokens() != joins {
+			t.Errorf("with STOCK=%s, want %v", stock, joins)
+		}
+		server.Kill()
+	}
+}

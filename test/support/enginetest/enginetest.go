@@ -239,6 +239,9 @@ func (s *Server) AwaitHealth() {
 	}
 }
 
+// Starts waits until the server has loaded its model or ended, and reports which.
+func (s *Server) Starts() bool { return s.awaitHealth() == nil }
+
 func (s *Server) awaitHealth() error {
 	const patience = 5 * time.Minute
 	client := http.Client{Timeout: patience}
