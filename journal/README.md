@@ -235,6 +235,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [engines-at-full-speed](engines-at-full-speed.md) | What does replay cost a real engine, with long prompts and adapters? | Little, with our own attention for vLLM and one changed line of llama.cpp |
 | [placement](placement.md) | Which server gets a call? | The one that has its conversation, which gateways tell each other: 1.01 times the pinned prompt tokens, against 2.7 |
 | [gpu-recipe](gpu-recipe.md) | How does `top_p` replay on GPUs, and how does a check find faults that begin at a threshold? | A `top_k` in the request, which no server can lack; and a climb through batches, filters and prompts |
+| [engine-dialects](engine-dialects.md) | What must a profile pin, test and rewrite, so that a 200 means what was asked and no flag convicts? | A checksum, tests of what the model reads, and three new dialects. A stock SGLang is dropped once it is busy |
 | [gpu-worker](gpu-worker.md) | How does idle work fit between a GPU's steps, and what can be shown with no card? | Slices of rows, in memory that it keeps, by the fastest kernel that gives the known answers |
 | [client-faults](client-faults.md) | What of a client's doing can end in one of the operator's budgets? | Hang-ups, queues, crashes, silence and full vaults did. They are now blamed on the input, and a failed request goes to no second engine |
 | [engine-cost](engine-cost.md) | What does the audit cost such a server? | About 11% of its throughput on a tiny model, nearly all for log-probabilities, which misses the target of 10% |

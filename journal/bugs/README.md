@@ -650,6 +650,17 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Engines, seen from outside
 
+- [A busy SGLang got an honest operator mismatches](busy-sglang-convicted.md)
+- [One flag of llama-server got an honest operator mismatches, after `engine check` had passed](flag-for-earlier-reasoning-convicted.md)
+- [A llama-server with slightly other weights passed for the declared one](checksum-was-not-in-the-profile.md)
+- [A server under the recipe for GPUs proved nothing at its start](no-self-test-on-gpus.md)
+- [A profile accepted tools that the model never saw, and counts that were wrong](profile-accepted-what-the-model-never-saw.md)
+- [Tools beside a schema were never called, and thinking could not be switched on](schema-switched-tools-off.md)
+- [A cut call, a late system message or an empty last turn was refused or garbled](messages-that-engines-misread.md)
+- [Scoring a long prompt on vLLM was refused](long-scored-prompt-was-rejected.md)
+- [No client was told that its request had been changed](client-was-not-told-of-changes.md)
+- [A sound request got 400 because a server or a connection had failed](sound-request-was-called-bad.md)
+- [A pause of a model's only server failed a request with over 16 choices](pause-failed-later-choices.md)
 - [A stream that began with a byte order mark lost its first event](stream-with-byte-order-mark.md)
 - [While a name's gateway was away, another name's servers answered for it](alias-falls-back-while-its-gateway-is-away.md)
 - [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
