@@ -113,25 +113,36 @@ func TestASiteThatCannotServeAtAllIsChargedForTheOutageAndNotForTraining(t *test
 func TestALateOfficeExcusesFullVaultsThroughATapsRestart(t *testing.T) {
 	for name, returns := range map[string]bool{"while it is away": false, "just after its return": true} {
 		onFakeClock(t, name, func(t *testing.T) {
-			c := start(t, "--taps=1", "--accelerators=1", "--epoch=4s", "--samples=4", "--deadline=10s", "--level=1",
+			c := start(t, "--taps=1", "--accelerators=1", "--epoch=4s", "--samples=4", "--deadline=12s", "--level=1",
 				"--policy=gap_budget=3s")
 			c.WaitSealed(1)
 			c.Kill("office")
 			c.WaitSealed(4)
-			c.FillDisk("vault")
-			if returns {
+			if returns { // Vaults on the fake clock get room back at once, so a dead gateway stands in for their backlog.
 				c.Restart("office")
 				c.WaitClosed(4)
+				c.Kill("gateway-1")
+			} else {
+				c.FillDisk("vault")
 			}
 			c.Kill("tap")
 			c.Restart("tap")
-			time.Sleep(9 * time.Second)
+			time.Sleep(11 * time.Second)
 			c.MendDisk("vault")
-			if !returns {
+			if returns {
+				c.Restart("gateway-1")
+			} else {
 				c.Restart("office")
 			}
 			if found := computeFindings(c); len(found) > 0 || hasFinding(c, evidence.InputOverBudget) {
 				t.Errorf("the findings are %+v and %v", found, c.Findings())
+			}
+			var excused time.Duration
+			for _, e := range c.Epochs() {
+				excused += time.Duration(e.Service.Undrawn) * time.Microsecond
+			}
+			if excused < 10*time.Second {
+				t.Errorf("only %v of 11 s are excused", excused)
 			}
 		})
 	}
