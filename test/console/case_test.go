@@ -182,6 +182,7 @@ func TestAnInspectorInvestigatesALinkInTheBrowser(t *testing.T) {
 	b.sees("A server ran other weights", "checker-0 and checker-2 found that the explanation supports", "Explained.")
 	b.picture("case-replied")
 	b.fill("#closure-author", "Ada Okafor")
+	b.fill("#closure-text", "The checkers support it.")
 	run(b, chromedp.Evaluate[bool](`document.querySelector("[value=explained]").checked = true`))
 	b.press("Sign and close the case")
 	b.sees("Closed: explained")

@@ -165,6 +165,7 @@ func TestAnInspectorBehindAProxyWritesAPrivateNote(t *testing.T) {
 	b := newBrowser(t, chromium)
 	b.open(proxy.URL + "/findings/" + id)
 	b.press("Open a case")
+	b.fill("#question-text", "Why?")
 	b.press("Sign and open the case as Ada Okafor")
 	b.fill("#note-text", remark)
 	b.press("Save as Ada Okafor")
