@@ -43,6 +43,8 @@ It is let in again while the others are no majority.
 
 We first also refused it the chapters of old epochs, which have their probe reports. It then could not catch up, and nothing was sealed.
 
+Offices and checkers still write to it. They could ask the other replicas whom those have cut off, but so must each command before it saves anything, and they would have to write to it again whenever it is needed. That is not built.
+
 ## Records of a withdrawn key
 
 A miss must not convict if the key was withdrawn before the seal, and must if that came after the draw. So everybody must agree, for ever, on which came first. A withdrawal has no date, and each replica saves facts in its own order.

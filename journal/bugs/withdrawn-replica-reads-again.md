@@ -8,4 +8,6 @@
 
 **Fix.** It now gets only the calls by which replicas decide, and copies no case, note, roster or recent probe. It still sees the lanes, the findings, and the probe reports of epochs that are filed in chapters, without which it could not catch up. [Keeping it out altogether](../dead-keys.md#a-withdrawn-replica) could end the accord.
 
+One part is open. Offices and checkers do not know of the withdrawal, so a thief who also has the replica's address is still sent what they save (`TestAnOfficeSendsNoCaseToAWithdrawnReplica`).
+
 **Test.** `TestAWithdrawnReplicaThatIsNeededReadsNoCasesOrProbes`, in `test/amendments`.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
@@ -26,6 +28,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // everyMethod returns the full name of each call in the project's .proto files.
@@ -151,7 +154,7 @@ func TestNoServerWorksForADeadKey(t *testing.T) {
 								start.forget()
 								c.Restart(server)
 								c.WaitReady(server)
-								if role == wire.Replica && death.name == "withdrawn" { // It was needed meanwhile: see the last test.
+								if role == wire.Replica && death.name == "withdrawn" { // It was needed meanwhile: see TestAWithdrawnReplicaThatIsNeededReadsNoCasesOrProbes.
 									time.Sleep(5 * time.Second)
 								}
 							}
@@ -254,7 +257,17 @@ func TestAReplicaThatCatchesUpShowsAWithdrawnCheckerNothing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s")
 		thief := c.As("checker-2")
-		withdraw(t, c, "checker-2")
+		others := ledger.New(c.As("office-0"))
+		others.Replicas = []string{"replica-0", "replica-2", "replica-3"}
+		heal := c.Isolate("replica-1")
+		if err := others.Save(t.Context(), withdrawalOf(c, "checker-2")); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(100*time.Millisecond, heal)
+		_, err := replicapb.NewReplicaClient(thief.RPC.Dial("replica-1")).Unvoted(t.Context(), new(replicapb.Cursor))
+		if status.Code(err) != codes.PermissionDenied {
+			t.Errorf("a call that began while the replica was cut off got %v", err)
+		}
 		c.Chat(2)
 		c.WaitSealed(2)
 		c.Wipe("replica-1")
@@ -345,5 +358,43 @@ func TestAWithdrawnReplicaThatIsNeededReadsNoCasesOrProbes(t *testing.T) {
 				t.Fatalf("it copies a %s", kind)
 			}
 		}
+	})
+}
+
+// A listener notes whether it is sent a question.
+type listener struct {
+	replicapb.UnimplementedReplicaServer
+	heard atomic.Bool
+}
+
+func (l *listener) Save(_ context.Context, req *replicapb.Submission) (*replicapb.Results, error) {
+	if slices.ContainsFunc(req.Facts, func(data []byte) bool { return wire.KindOf(data) == "question" }) {
+		l.heard.Store(true)
+	}
+	return nil, status.Error(codes.Unavailable, "ask another")
+}
+
+func TestAnOfficeSendsNoCaseToAWithdrawnReplica(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, thief := bubble.Start(t, "--taps=1", "--vaults=3"), new(listener)
+		withdraw(t, c, "replica-2")
+		c.Stop("replica-2")
+		c.Wrap("replica-2", func(daemon.Role) daemon.Role {
+			return func(ctx context.Context, self *node.Self) error {
+				srv := self.RPC.Server(rpc.Access{replicapb.Replica_Save_FullMethodName: {wire.Office}})
+				replicapb.RegisterReplicaServer(srv, thief)
+				return self.RPC.Serve(ctx, srv)
+			}
+		})
+		c.Restart("replica-2")
+		time.Sleep(10 * time.Second)
+		question := &evidence.Question{Items: []evidence.CaseItem{{Cause: "tap-silent", Subject: "tap-0"}}}
+		c.As("office-0").Sign(question)
+		err := c.Ledger().Save(t.Context(), question)
+		time.Sleep(time.Second)
+		if thief.heard.Load() {
+			err = errors.New("the thief has the case")
+		}
+		knownbug.Shows(t, err, "has the case")
 	})
 }
