@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"google.golang.org/grpc"
+
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
@@ -66,7 +68,10 @@ func (w *Withdrawals) Withdrawals(ctx context.Context, req *replicapb.Data) (*re
 }
 
 // CatchUp asks some vaults and taps, since the disk may be old or empty. Call it before working with any tap.
-func (w *Withdrawals) CatchUp(ctx context.Context) { w.ask(ctx, quorum.FewTaps, wire.Vault, wire.Tap) }
+func (w *Withdrawals) CatchUp(ctx context.Context) {
+	// A peer that is starting too may not listen yet, and the shared connection would then fail the role's own first calls.
+	w.ask(ctx, quorum.FewTaps, true, wire.Vault, wire.Tap)
+}
 
 // Follow asks one vault every [quorum.PollHold], until ctx ends. A vault also asks one tap. Each is chosen at random, so
 // that no thief can keep a node listening to itself.
@@ -76,13 +81,13 @@ func (w *Withdrawals) Follow(ctx context.Context) {
 		roles = append(roles, wire.Tap)
 	}
 	for sleep.Beat(ctx, quorum.PollHold) {
-		w.ask(ctx, 1, roles...)
+		w.ask(ctx, 1, false, roles...)
 		_ = w.save() // The keys are refused anyway, and the next beat tries again.
 	}
 }
 
 // ask takes the withdrawals of up to so many nodes of each role. It does without those that do not answer promptly.
-func (w *Withdrawals) ask(ctx context.Context, most int, roles ...wire.Role) {
+func (w *Withdrawals) ask(ctx context.Context, most int, ownConnections bool, roles ...wire.Role) {
 	ctx, cancel := context.WithTimeout(ctx, quorum.PollHold)
 	defer cancel()
 	var asked []string
@@ -92,7 +97,14 @@ func (w *Withdrawals) ask(ctx context.Context, most int, roles ...wire.Role) {
 		asked = append(asked, names[:min(most, len(names))]...)
 	}
 	parallel.Each(asked, func(_ int, name string) {
-		reply, _ := replicapb.NewRelayClient(w.self.RPC.Dial(name)).Withdrawals(ctx, new(replicapb.Data))
+		var conn *grpc.ClientConn
+		if ownConnections {
+			conn = w.self.RPC.DialNew(name)
+			defer conn.Close()
+		} else {
+			conn = w.self.RPC.Dial(name)
+		}
+		reply, _ := replicapb.NewRelayClient(conn).Withdrawals(ctx, new(replicapb.Data))
 		w.take(name, reply.GetData())
 	})
 }

@@ -51,18 +51,20 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	defer following.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	v.withdrawals.CatchUp(ctx)
-	following.Go(func() { v.withdrawals.Follow(ctx) })
 	client := ledger.New(self)
 	revealer := newRevealer(self, client, options)
 	v.revealing, revealer.drawn = revealer.active, v.drawn
 	revealer.draws.pruned, revealer.mayGiveUp = prunedBefore, v.mayGiveUp
-	following.Go(func() { v.followVerdicts(ctx) })
-	following.Go(func() { revealer.runUntilProved(ctx, v.saver.memory) })
-	following.Go(func() { v.followSeals(ctx, client, prunedBefore) })
-	following.Go(func() { v.followTaps(ctx) })
-	following.Go(func() { v.checkEarlier(ctx) })
-	following.Go(func() { v.copyFailed(ctx) })
+	following.Go(func() { // It serves the gateways and its peers meanwhile.
+		v.withdrawals.CatchUp(ctx)
+		following.Go(func() { v.withdrawals.Follow(ctx) })
+		following.Go(func() { v.followVerdicts(ctx) })
+		following.Go(func() { revealer.runUntilProved(ctx, v.saver.memory) })
+		following.Go(func() { v.followSeals(ctx, client, prunedBefore) })
+		following.Go(func() { v.followTaps(ctx) })
+		following.Go(func() { v.checkEarlier(ctx) })
+		following.Go(func() { v.copyFailed(ctx) })
+	})
 	return v.Serve(ctx)
 }
 
