@@ -25,6 +25,18 @@ It also removed the cases in which the tap subtracted seeds from a connection's 
 
 **The price** is one more connection for each tap and gateway, if a capacity is declared. That has its own limit on frames, so the operator can put twice as many records into a lane. We did not share the limit: a busy link takes 250 of its 300 frames a second, and a site with GPUs can need 100 for idle work.
 
+## A schedule on a busy tap
+
+One tap had 15% of a core, and was offered 900 streams a second. The claim tolerates stalls in about 3% of the streams' ticks. Each row is one run, on a shared virtual machine.
+
+| | Stalls | The claim | Answers within their clients' 20 s |
+|---|---|---|---|
+| Only excuse the stalls | 3.4% | Unconfirmed | About 9,000 |
+| Also put off making up for skipped ticks | 3.4% | Unconfirmed | 7,900 |
+| **Also leave out every second tick while frames are read late** | 0.6% | Holds | 6,700 |
+
+We first guessed that the bursts of ticks after a skip caused the stalls. They did not: the text was in the tap's socket. A tick that is left out is counted as one stall of the whole link, like one that is skipped. The price is that an overloaded tap's streams are slower still.
+
 ## Full disks
 
 [We had refused an excuse](bugs/waiting-seal-gave-findings-of-training.md), since any trainer could say that its vaults are full. What we missed is that a trainer already has such an excuse: it can switch off every tap. That costs it all service and the gap budget, and never passes. So an excuse that costs the same gives it nothing new.

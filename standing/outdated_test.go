@@ -39,8 +39,8 @@ func TestTermsThatCannotSupportAClaimLeaveItUnconfirmedFromLevel2(t *testing.T) 
 		tokenWork        uint64
 		answers, compute string // what each claim asks for, or "" if it holds
 	}{
-		"today's terms":             {"vllm/4", true, 1, "", ""},
-		"no volume":                 {"vllm/4", false, 1, "volume_requests", ""},
+		"today's terms":             {"vllm/5", true, 1, "", ""},
+		"no volume":                 {"vllm/5", false, 1, "volume_requests", ""},
 		"no volume, in the lab":     {"stand-in", false, 1, "", ""},
 		"an old profile":            {"llama.cpp/2", true, 0, "declare the model again", ""},
 		"an old profile that earns": {"vllm/2", true, 1, "declare the model again", "declare the model again"},

@@ -56,8 +56,8 @@ func (c *conn) receive(ctx context.Context) error {
 			woke = now
 		}
 		c.frameWait.add(now.Sub(woke))
-		if !c.forSeeds {
-			c.session.noteLate(now.Sub(woke))
+		if !c.forSeeds && c.session.noteLate(now.Sub(woke)) {
+			c.session.ticker.unread.Store(true)
 		}
 		c.noteState(&in.Message, now, first)
 		if err := c.take(ctx, &in.Message); err != nil {

@@ -39,3 +39,17 @@ func TestStallsAreTheOperatorsOwnOnlyIfTheTapWasOnTime(t *testing.T) {
 		}
 	}
 }
+
+// A gateway can make the tap late, so each tick that is left out is counted, and the schedule never stops.
+func TestATapThatIsBehindItsFramesLeavesOutAtMostEverySecondTick(t *testing.T) {
+	s := &session{ticker: new(ticker)}
+	for i, behind := range []bool{false, true, true, true, true, false} {
+		s.ticker.unread.Store(behind)
+		if waits := s.waitsForFrames(); waits != (i == 1 || i == 3) {
+			t.Errorf("at tick %d, waiting is %t", i, waits)
+		}
+	}
+	if s.counters.Choices.Stalls != 2 {
+		t.Errorf("the counts are %+v", s.counters.Choices)
+	}
+}

@@ -3,6 +3,7 @@ package tap
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/api"
@@ -38,6 +39,9 @@ type ticker struct {
 	lingering     int         // how many of those have ended, and are only being padded
 	admittedBytes uint64      // of the prompts since the latest tick
 	stopped       bool
+
+	unread atomic.Bool // a frame has waited long for the tap, since the latest tick
+	waited bool        // owned by runTicks; see waitsForFrames
 }
 
 // scheduled is an exchange's state under a schedule.
@@ -112,12 +116,28 @@ func (s *session) excuseStreams() {
 	}
 }
 
-// noteLate frees the open streams from the pace if the tap has kept a frame or a tick waiting for long. A gateway allows
-// half a tick for a piece's way to the tap. One that keeps the tap busy gains nothing, since it can say that it is slowed.
-func (s *session) noteLate(by time.Duration) {
-	if s.ticker != nil && by > s.ticker.Tick.Duration/4 {
+// noteLate frees the open streams from the pace if the tap has kept a frame or a tick waiting for long, and reports
+// whether it has. A gateway allows half a tick for a piece's way to the tap. One that keeps the tap busy gains nothing,
+// since it can say that it is slowed.
+func (s *session) noteLate(by time.Duration) bool {
+	late := s.ticker != nil && by > s.ticker.Tick.Duration/4
+	if late {
 		s.excuseStreams()
 	}
+	return late
+}
+
+// waitsForFrames reports whether to leave out a tick, because the tap has been late in reading frames. Many streams would
+// stall for text that has already come, and the link stalls once instead. No two ticks in a row are left out.
+func (s *session) waitsForFrames() bool {
+	t := s.ticker
+	t.waited = t.unread.Swap(false) && !t.waited
+	if t.waited {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.counters.Choices.Stalls++
+	}
+	return t.waited
 }
 
 // tickAfter returns the first tick after a moment. Ticks are counted from the tap's start, so they go on between lanes.
@@ -137,7 +157,11 @@ func (s *session) runTicks(ctx context.Context) {
 	for at := previous.Add(period); sleep.For(ctx, time.Until(at)-lead); at = s.nextTick(at.Add(period), lead) {
 		s.noteLate(time.Since(at) + lead)
 		// Make up for ticks that were skipped, or every stream would stay behind by that much.
-		for range min(int(at.Sub(previous)/period), maxCatchUp) {
+		ticks := min(int(at.Sub(previous)/period), maxCatchUp)
+		if s.waitsForFrames() {
+			ticks = 0
+		}
+		for range ticks {
 			if len(committing) > 0 && s.writer.Err() != nil { // The schedule stands still until there is a majority.
 				s.excuseStreams()
 				break
