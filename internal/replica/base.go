@@ -63,14 +63,14 @@ type epochStart struct {
 
 // epochAge returns how long the open epoch has lasted. It also updates b.epochStart, if the state has a new seal.
 //
-// It has two clocks, and either can fall short. This process's monotonic clock misses the time before a restart, and
-// ledger time stands still during an outage of the replicas. So it takes the larger reading.
+// It has two clocks, and either can fall short. The monotonic clock, whose reading each bookmark notes, misses the time for
+// which this replica was down. Ledger time stands still or falls behind while most replicas do. So it takes the larger reading.
 func (b *base) epochAge(state rules.State) time.Duration {
 	if state.Now() == 0 && state.LastSealed() == 0 && len(state.OpenLanes()) == 0 {
 		return 0 // the first epoch has not begun: parties may first start their replicas days apart
 	}
 	if first := b.epochStart.Load(); first == nil || state.DoubtsItsDisk() { // Nothing is served during the doubt.
-		b.epochStart.CompareAndSwap(first, &epochStart{sealed: state.LastSealed(), at: time.Now()})
+		b.epochStart.CompareAndSwap(first, &epochStart{sealed: state.LastSealed(), at: time.Now().Add(-state.NotedAge())})
 	}
 	sealed, seen := state.LastSealed(), b.epochStart.Load()
 	for seen.sealed < sealed {

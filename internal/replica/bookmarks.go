@@ -51,11 +51,12 @@ func (g *guard) makeBookmark(ctx context.Context, state rules.State) error {
 		g.exposed.Delete(id)
 		exposed = append(exposed, id.(wire.LaneID))
 	}
+	sealed, age := state.LastSealed(), g.epochAge(state)
 	sizes := g.lanes.Released() // A tap that loses power may lack the others, and no client misses them.
 	g.change(func(state rules.State) (change kv.Txn) {
 		next, change = state.NextBookmark(func(id wire.LaneID) uint64 { return sizes[id] })
 		return change
-	})
+	}, func(state rules.State) kv.Txn { return state.NoteAge(sealed, age) })
 	for i, end := range next.Lanes {
 		next.Lanes[i].Exposed = slices.Contains(exposed, end.Lane)
 	}

@@ -37,8 +37,10 @@ type guard struct {
 	*base
 	heard    atomic.Pointer[hearing] // replaced at a cold start
 	bookmark atomic.Pointer[bookmark]
-	shown    atomic.Uint64                 // a revision up to which an office or a checker has had copies
 	freed    atomic.Pointer[evidence.Slot] // see [guard.checkMayDecide]
+
+	shown   atomic.Uint64 // a revision up to which an office or a checker has had copies
+	showing sharedCall
 
 	unconfirmed atomic.Pointer[heldSeal] // by the last attempt of [reminders.confirmCurrent], or nil
 

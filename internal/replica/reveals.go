@@ -156,7 +156,7 @@ func (r *revealer) keepNotes(_ context.Context, state rules.State) error {
 		r.change(func(state rules.State) kv.Txn { return state.NoteNoRoom(state.LastDrawn() + 1) })
 	}
 	verdicts := state.NoteVerdicts(r.counts) // Counting is slow, so it is done before the store is locked.
-	r.change(func(rules.State) kv.Txn { return verdicts }, rules.State.Date, rules.State.BackdateSeal, r.stopwatch.SavePutOff)
+	r.change(func(rules.State) kv.Txn { return verdicts }, rules.State.Date, rules.State.BackdateSeal, rules.State.NoteQueued, r.stopwatch.SavePutOff)
 	state = r.local()
 	r.stopwatch.Follow(state)
 	r.stalled.Store(state.StalledEpoch())

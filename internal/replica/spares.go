@@ -129,20 +129,33 @@ func (c *copier) show(ctx context.Context, state rules.State) error {
 	if err := c.spread(ctx, state); err != nil {
 		return err
 	}
-	return c.guard.awaitCopies(ctx, recovery.Show, state.RevisionOfDecisions())
+	return c.guard.awaitShown(ctx, state)
+}
+
+// awaitShown returns nil once an office or a checker has a copy of a state's decisions. Every tap asks at the same moment,
+// so they share one wait.
+func (g *guard) awaitShown(ctx context.Context, state rules.State) error {
+	if state.RevisionOfDecisions() <= g.shown.Load() {
+		return nil
+	}
+	return g.showing.do(ctx, func(ctx context.Context) error {
+		revision := g.local().RevisionOfDecisions()
+		if err := g.awaitCopies(ctx, recovery.Show, revision); err != nil {
+			return err
+		}
+		g.shown.Store(revision)
+		return nil
+	})
 }
 
 // awaitCopies returns nil once the facts up to a revision have the copies that an action needs.
 func (g *guard) awaitCopies(ctx context.Context, a recovery.Action, revision uint64) error {
-	if revision == 0 || a == recovery.Show && revision <= g.shown.Load() {
+	if revision == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, recovery.ReminderWait+2*rules.TickEvery)
 	defer cancel()
 	waits := g.awaitWords(ctx, a, func(v *recovery.View) { v.Revision = revision })
-	if len(waits) == 0 && a == recovery.Show {
-		g.shown.Store(revision)
-	}
 	// A node that stays in touch, and yet takes no copy, holds nothing up for longer than a dead one.
 	return waitError(slices.DeleteFunc(waits, func(w recovery.Wait) bool { return w.Reason == recovery.LacksACopy }))
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/replica/recovery"
 )
 
 // verdictsLast is how long one answer to Verdicts serves all the taps that ask.
@@ -31,7 +30,7 @@ type cachedVerdicts struct {
 // Verdicts needs no quorum, because the tap asks every replica.
 func (s *service) Verdicts(ctx context.Context, req *pb.Epoch) (*pb.Data, error) {
 	reasons, err := s.reasons(ctx, req.Epoch)
-	if err := cmp.Or(err, s.guard.awaitCopies(ctx, recovery.Show, s.local().RevisionOfDecisions())); err != nil {
+	if err := cmp.Or(err, s.guard.awaitShown(ctx, s.local())); err != nil {
 		return nil, toStatus(err)
 	}
 	list := &wire.VerdictList{Epoch: req.Epoch, Reasons: reasons}

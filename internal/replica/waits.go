@@ -233,22 +233,23 @@ func (c companion) followTheOthers(ctx context.Context, state rules.State) error
 	if !state.DoubtsItsDisk() || c.guard.checkReady() != nil {
 		return nil
 	}
-	asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
-	var sure []string
-	others := c.others()
-	notes, _ := fromEach(others, func(name string) (rules.ColdNotes, error) { return askColdNotes(asking, c.dial(name)) })
-	for i, n := range notes {
-		if n.IsSure() {
-			sure = append(sure, others[i])
-		}
+	sure, _ := fromEach(c.others(), func(name string) (bool, error) { return c.isSure(ctx, name), nil })
+	if len(slices.DeleteFunc(sure, func(is bool) bool { return !is })) >= state.Accord.Majority() {
+		c.guard.endDoubt()
 	}
-	if len(sure) < state.Accord.Majority() {
-		return nil
-	}
-	if err := c.copyEach(ctx, sure); err != nil {
-		return err
-	}
-	c.guard.endDoubt()
 	return nil
+}
+
+// isSure copies another replica's facts, and reports whether it is in no doubt. One that is still catching up has yet to
+// note its doubt, so the same process must have caught up before its notes are read.
+func (c companion) isSure(ctx context.Context, name string) bool {
+	before, err := c.copier.copyPeer(ctx, name, 0)
+	if err != nil || before == 0 {
+		return false
+	}
+	notes, _ := askColdNotes(ctx, c.dial(name))
+	after, err := c.copier.copyPeer(ctx, name, 0)
+	return notes.IsSure() && err == nil && after == before
 }

@@ -154,3 +154,38 @@ func TestReplicasThatHaveForgottenTheirOwnBookmarksAwaitAStoppedTapsRecords(t *t
 		c.WantClean()
 	})
 }
+
+// The parties keep their copies of the accord.
+func TestARestoredSiteTakesAnAmendmentAgainThatItsPartiesHaveFetched(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=probe=1000h")
+		c.WaitClosed(1)
+		restore := c.backUpAll(c.Names()...)
+		from := c.Amend(c.SetPolicy("samples=5"))
+		restore()
+		c.BackupAccord()(c.Names()...)
+		c.Restart(c.Names()...)
+		c.WaitClosed(from)
+	})
+}
+
+// Ledger time falls behind on slow disks, and is all that a new process would know of the epoch.
+func TestReplicasThatRestartAfterASlowSpellKnowTheEpochsAge(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=40s", "--policy=probe=1000h")
+		began := time.Now()
+		c.SlowDisk(500*time.Millisecond, "replica")
+		time.Sleep(32 * time.Second)
+		c.MendDisk("replica")
+		for _, name := range c.Names("replica") {
+			c.Restart(name)
+			c.WaitReady(name)
+		}
+		c.WaitSealed(1)
+		if took := time.Since(began); took > 43*time.Second {
+			t.Errorf("an epoch of %v was sealed after %v", c.Epochs()[0].Length, took)
+		}
+	})
+}

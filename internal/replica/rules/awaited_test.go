@@ -123,7 +123,7 @@ func TestAReplicaThatHasCaughtUpBeforeJoinsNoFounding(t *testing.T) {
 	w.Open("tap-0")
 	_, change := w.State().NextBookmark(func(wire.LaneID) uint64 { return 0 })
 	w.Commit(change)
-	w.Commit(w.State().JoinFounding([]rules.ColdNotes{*w.State().ColdNotes(), {}, {}}, 7))
+	w.Commit(w.State().JoinFounding(make([]rules.ColdNotes, 3), 7))
 	if s := w.State(); s.Origin() != 0 || !s.ColdNotes().IsSure() {
 		t.Error("it no longer counts as having the history")
 	}

@@ -40,7 +40,7 @@ import (
 //     stops once half a further window has gone by, and the epoch is overdue.
 //  6. While a replica has no room for an epoch's openings, all three times keep moving. So they do while a tap holds one
 //     that the replica may not record until an office or a checker holds its pledge.
-//  7. They also move with each timely opening of an earlier epoch whose larger draw is due later.
+//  7. Due and overdue also keep moving while the vaults are in time with an earlier epoch whose larger draw is due later.
 //
 // For example, take a window of 100 s and an Overdue of 180 s. An epoch with four challenges is drawn
 // at 0 s, so it is due at 100 s and overdue at 280 s.
@@ -61,7 +61,7 @@ func (s State) window(epoch uint64) time.Duration {
 
 // dueAt returns when an epoch's openings are due.
 func (s State) dueAt(epoch uint64) time.Duration {
-	return max(s.timeOf(drawTimes.at(epoch)), s.noRoomAt(epoch)) + s.window(epoch)
+	return max(s.timeOf(drawTimes.at(epoch)), s.excusedUntil(epoch)) + s.window(epoch)
 }
 
 // quietSince returns when an epoch's present window began.
@@ -110,9 +110,23 @@ func (s State) NoteNoRoom(from uint64) (change kv.Txn) {
 	return change
 }
 
-// isQueued reports whether rule 7 applies to an epoch, when an earlier one has had an opening. It goes by the times of the
-// draws, so that one epoch's delay is not passed on from each to the next.
-func (s State) isQueued(epoch, earlier uint64) bool {
-	ends := func(epoch uint64) time.Duration { return s.timeOf(drawTimes.at(epoch)) + s.window(epoch) }
-	return max(ends(epoch), s.Now()) < ends(earlier)
+// NoteQueued applies rule 7. It goes by the times of the draws, so that one epoch's delay is not passed on from each to the next.
+func (s State) NoteQueued() (change kv.Txn) {
+	var latest time.Duration
+	for epoch, drawn := s.LastSettled()+1, s.LastDrawn(); epoch <= drawn; epoch++ {
+		if s.Unrevealed(epoch) == 0 {
+			continue
+		}
+		ends := s.timeOf(drawTimes.at(epoch)) + s.window(epoch)
+		if max(ends, s.Now()) < latest {
+			change.Put = append(change.Put, s.stamp(queuedTimes.at(epoch)))
+		}
+		latest = max(latest, ends)
+	}
+	return change
+}
+
+// excusedUntil returns the last ledger time at which rule 6 or 7 applied to an epoch, or 0.
+func (s State) excusedUntil(epoch uint64) time.Duration {
+	return max(s.noRoomAt(epoch), s.timeOf(queuedTimes.at(epoch)))
 }

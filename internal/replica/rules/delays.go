@@ -18,7 +18,7 @@ type observedEpoch struct {
 	publishedAt   time.Duration
 	publishedReal time.Duration // the same, in real time
 	lastSeenAt    time.Duration // the last look before it was archived
-	noRoomAt      time.Duration // [State.noRoomAt], as of the last look
+	excusedUntil  time.Duration // [State.excusedUntil], as of the last look
 
 	stage  stage
 	waited time.Duration // in this stage, since anything last excused the wait
@@ -121,8 +121,8 @@ func (o *Observer) followEpochs(s State) {
 			e.own += saving
 		}
 		e.own = max(0, min(e.own, e.waited))
-		if at := s.noRoomAt(epoch); e.stage <= awaitingReveals && (at != e.noRoomAt || s.NoRoomFor(epoch)) {
-			e.noRoomAt = at
+		if at := s.excusedUntil(epoch); e.stage <= awaitingReveals && (at != e.excusedUntil || s.NoRoomFor(epoch)) {
+			e.excusedUntil = at
 			e.restart()
 		}
 		switch over := reached > e.stage; e.stage {

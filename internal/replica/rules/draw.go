@@ -52,7 +52,7 @@ const InFlight = 3
 //
 //   - Epoch 9, the previous one. It holds the draw for at most half an epoch's length after its own draw.
 //   - Epoch 7, which is InFlight epochs before. It holds the draw for as long as its openings keep coming.
-//     It lets go after half an epoch's length with no opening, and in any case when its openings are due.
+//     It lets go after half of its own length with no opening, and in any case when its openings are due.
 //
 // So vaults that keep answering set the rate of draws, but vaults that withhold cannot stop them.
 // With epochs of 60 s, a silent vault delays each draw by 30 s, and a backlog of draws still shrinks.
@@ -62,7 +62,7 @@ func (s State) DrawHeldUntil(epoch uint64) (until time.Duration) {
 		until = s.timeOf(drawTimes.at(epoch-1)) + halfEpoch
 	}
 	if old := epoch - InFlight; epoch > InFlight && s.Unrevealed(old) > 0 {
-		until = max(until, min(s.quietSince(old)+halfEpoch, s.dueAt(old)))
+		until = max(until, min(s.quietSince(old)+max(halfEpoch, s.length(old)/2), s.dueAt(old)))
 	}
 	return until
 }

@@ -192,6 +192,9 @@ var (
 	// extended/EPOCH holds the age up to which a wait for absent nodes has kept the epoch in service: see oldwaits.go.
 	extendedTo = byEpoch(own+"extended/", timestamp)
 
+	// age holds for how long the epoch after some seal had been open, at this replica's last bookmark.
+	ageKey = key[epochAge]{own + "age", record((*epochAge).code)}
+
 	// attended/EPOCH holds for how much of that length this replica knows an office to have been up.
 	attended = byEpoch(own+"attended/", timestamp)
 
@@ -233,5 +236,6 @@ var (
 	drawTimes    = byEpoch(times.name+"drawn/", timestamp)   // when the draw came
 	openingTimes = byEpoch(times.name+"opening/", timestamp) // when an opening of this epoch or an earlier one last came
 	noRoomTimes  = byEpoch(times.name+"full/", timestamp)    // when there was last no room for the epoch's openings
+	queuedTimes  = byEpoch(times.name+"queued/", timestamp)  // when the epoch last waited behind a larger draw
 	verdictTimes = byEpoch(times.name+"verdict/", timestamp) // when the last challenge got its verdict
 )

@@ -147,15 +147,12 @@ func (s State) noteReveals(f *evidence.Certificate) (change kv.Txn) {
 	return change
 }
 
-// restartWindows applies rules 2 and 7 of deadline.go to the epochs after one that has had an opening.
+// restartWindows applies rule 2 of deadline.go to the epochs after one that has had an opening.
 func (s State) restartWindows(after uint64) (entries []kv.Entry) {
 	for epoch := range reviews.epochs(s) {
 		if r := reviews.at(epoch).get(s); epoch > after && r.unrevealed > 0 {
 			r.restarts++
 			entries = append(entries, reviews.at(epoch).entry(r), s.stamp(openingTimes.at(epoch)))
-			if s.isQueued(epoch, after) {
-				entries = append(entries, s.stamp(noRoomTimes.at(epoch)))
-			}
 		}
 	}
 	return entries

@@ -233,6 +233,7 @@ func (s *scenario) wait() {
 			s.Commit(later.NoteNoRoom(s.number("no-room-from", 0)))
 		}
 		s.Skip(step)
+		s.Commit(s.State().NoteQueued())
 		s.Listen()
 		s.judge()
 		s.printChanges()

@@ -129,6 +129,32 @@ func (s State) Seal(epoch uint64) *wire.Seal {
 // SealedAt returns the ledger time at which the last seal came, or 0 if there is none.
 func (s State) SealedAt() time.Duration { return s.timeOf(sealedAt) }
 
+type epochAge struct {
+	sealed uint64
+	age    time.Duration
+}
+
+func (e *epochAge) code(c *canon.Coder) {
+	c.U64(&e.sealed)
+	canon.I64(c, &e.age)
+}
+
+// NoteAge returns the change by which a restart remembers the age of the epoch after the given one. No epoch ages during a doubt.
+func (s State) NoteAge(sealed uint64, age time.Duration) kv.Txn {
+	if s.DoubtsItsDisk() {
+		return kv.Txn{}
+	}
+	return put(ageKey.entry(epochAge{sealed, age}))
+}
+
+// NotedAge returns the open epoch's age as it was last noted, or 0.
+func (s State) NotedAge() time.Duration {
+	if noted := ageKey.get(s); noted.sealed == s.LastSealed() {
+		return noted.age
+	}
+	return 0
+}
+
 // BackdateSeal returns the change that corrects [State.SealedAt], if this replica saved the last seal only well after two others had, as
 // it does when it catches up. Otherwise the open epoch would seem younger, and get too few samples.
 func (s State) BackdateSeal() kv.Txn {
