@@ -104,6 +104,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [growth](growth.md) | Why did 256 links and large draws overwhelm a machine? | Every node turned to every tap; a few now do, and rounds stretch under overload |
 | [loss-at-peak](loss-at-peak.md) | What does losing a node at peak cost the other links? | At most 7 ms, if it is killed; a silent host is unmeasured |
 | [https](https.md) | How does a tap serve HTTPS cheaply? | The short path serves TLS, through its public API alone |
+| [closing](closing.md) | When has an answer been delivered? | When its client shows it, or has had time to. Every connection closes in the same stages |
 | [http2](http2.md) | And HTTP/2? | Streams of our own on a library's framer, with one write for all of a connection's tokens |
 | [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less. **Its rounds were replaced by [rounds](rounds.md)** |
 | [price-of-a-commit](price-of-a-commit.md) | How close can a commit come to one message and one sync? | About 1.5 times that: replicas read while they sync, and join the batches that have queued. **Replaced in part by [intake](intake.md)** |

@@ -32,10 +32,11 @@ type conn struct {
 	protocol protocol // nil until the loops have it
 	to       net.Conn // the socket, or TLS on top of it
 	closed   bool
-	held     bool // it is neither read nor written: see hold
+	held     bool // it is not written, nor in HTTP/1 read: see hold
 	dirty    bool // the holder of mu has given it something to send
-	http1    http1Conn
-	socket   socket
+	delivery
+	http1  http1Conn
+	socket socket
 
 	unread     []byte        // what has arrived, and is not yet parsed; during a turn, that is in the scratch
 	unfinished bool          // the protocol can do more with unread
@@ -105,7 +106,7 @@ func (c *conn) open() {
 		return
 	}
 	state := secure.ConnectionState()
-	socket.alpn = state.NegotiatedProtocol != ""
+	socket.alpn, socket.choseHTTP2 = state.NegotiatedProtocol != "", state.NegotiatedProtocol == "h2"
 	if statement := ConnectionOf(state.Version, state.ExportKeyingMaterial); statement != nil && s.Sign != nil {
 		s.Sign(statement)
 		socket.signed, socket.signature = true, base64.RawURLEncoding.EncodeToString(wire.Marshal(statement))
@@ -119,7 +120,8 @@ func (c *conn) closeAt(serving context.Context, done func()) {
 	defer c.mu.Unlock()
 	unwatch := context.AfterFunc(serving, func() {
 		c.do(func() {
-			if c.protocol == nil {
+			c.stopped = true
+			if c.protocol == nil || c.finished {
 				c.close()
 			} else {
 				c.protocol.end()
@@ -167,7 +169,7 @@ func (c *conn) do(f func()) {
 	scratches.Put(w)
 }
 
-// hold has the connection neither read nor written while wait runs, on a goroutine. It then calls then, unless it is closed.
+// hold keeps the connection from being written while wait runs, on a goroutine. It then calls then, unless it is closed.
 func (c *conn) hold(wait, then func()) {
 	c.held = true
 	go func() {
@@ -182,7 +184,7 @@ func (c *conn) hold(wait, then func()) {
 	}()
 }
 
-func (c *conn) listens() bool { return !c.closed && !c.held && c.protocol.listens() }
+func (c *conn) listens() bool { return !c.closed && (c.finished || c.protocol.listens()) }
 
 // hasInput reports whether a turn of reading may find something, of which the poller will not tell again.
 func (c *conn) hasInput() bool {
@@ -219,7 +221,11 @@ func (c *conn) readTurn(since time.Time) {
 	if !c.unfinished && c.ended == nil {
 		c.fill()
 	}
-	c.unfinished = c.protocol.receive()
+	if c.finished {
+		c.linger()
+	} else {
+		c.unfinished = c.protocol.receive() && !c.finished
+	}
 	if c.unfinished || c.buffered {
 		c.heavy.Store(true)
 	}
@@ -255,7 +261,7 @@ func (c *conn) fill() {
 	if err != nonblock.ErrWouldBlock {
 		c.ended = err
 	}
-	if !c.socket.CaughtUp() { // A client can make TLS write, by sending it a key update.
+	if !c.held && !c.finished && !c.socket.CaughtUp() { // A client can make TLS write, by sending it a key update.
 		c.awaitClient(nil)
 	}
 }
@@ -270,13 +276,14 @@ func (c *conn) writeTurn() {
 
 func (c *conn) write() {
 	c.dirty = false
-	if !c.closed && !c.held {
+	if !c.closed && !c.held && !c.finished {
 		c.protocol.send()
 	}
 }
 
 // transmit sends the scratch's wire, with one system call.
 func (c *conn) transmit() {
+	c.written += int64(len(c.w.wire))
 	if err := c.socket.writeThrough(c.to, c.w); err != nil || !c.socket.CaughtUp() {
 		c.awaitClient(func() error { return err })
 	} else {
@@ -303,7 +310,7 @@ func (c *conn) awaitClient(write func() error) {
 	})
 }
 
-// closeIn closes the connection after some time, unless its deadline is changed first.
+// closeIn has [conn.timeUp] called after some time, unless the deadline is changed first.
 func (c *conn) closeIn(d time.Duration) {
 	c.deadline = c.w.now.Add(d)
 	c.expireBy(c.deadline)
@@ -328,7 +335,7 @@ func (c *conn) isDue(t time.Time) bool { return !t.IsZero() && !c.w.now.Before(t
 // expire acts on every deadline that has passed.
 func (c *conn) expire() {
 	c.alarm = time.Time{}
-	busy := c.held
+	busy := c.held || c.finished
 	for st := range c.protocol.streams() {
 		if c.isDue(st.deadline) {
 			st.expire()
@@ -337,8 +344,9 @@ func (c *conn) expire() {
 		busy = true
 	}
 	if c.isDue(c.deadline) {
-		c.close()
-	} else if c.isDue(c.active.Add(idleTimeout)) {
+		c.timeUp()
+	}
+	if !c.closed && c.isDue(c.active.Add(idleTimeout)) {
 		c.active = c.w.now
 		if !busy && !c.socket.isBehind(0) { // A client that is still reading its last answer is not idle.
 			c.protocol.end()
@@ -348,7 +356,7 @@ func (c *conn) expire() {
 	c.expireBy(c.active.Add(idleTimeout))
 }
 
-// close closes the connection, and cancels its calls.
+// close closes the connection at once, and cancels its calls. See closing.go for the usual way.
 func (c *conn) close() {
 	if c.closed {
 		return

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,6 +21,10 @@ func TestAPageOfAnyOriginMayReadAnswersAndErrors(t *testing.T) {
 		for _, r := range []*http.Response{await(s.T, pending), await(s.T, s.post("{", "Origin", "null"))} {
 			if r.Header.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(r.Header.Get("Access-Control-Expose-Headers"), openai.ReceiptHeader) {
 				s.Errorf("%s has the headers %v", r.Status, r.Header)
+			}
+			if exposed := strings.Split(r.Header.Get("Access-Control-Expose-Headers"), ", "); !slices.Contains(exposed, "X-Request-Id") ||
+				!slices.Contains(exposed, "Request-Id") {
+				s.Errorf("a page can read only %s", exposed)
 			}
 		}
 

@@ -16,8 +16,8 @@ const (
 	// has just ended may be sending its next request.
 	lastCall = time.Second
 
-	// downloadPause is how long a server waits for a sign that a client is still reading an answer that has ended.
-	downloadPause = 30 * time.Second
+	// firstCall is the same for a connection that has had no request. It is within the time that a balancer needs.
+	firstCall = 3 * lastCall
 
 	cutTimeout = 250 * time.Millisecond // how long a server waits for calls that were cut to get their errors
 )
@@ -29,7 +29,7 @@ func lately(asked *time.Time) bool { return asked != nil && time.Since(*asked) <
 //  1. /health fails, and all else goes on while a balancer notices.
 //  2. Clients with open connections are told to leave. HTTP/1 can say so only in a response, so each such connection
 //     may bring one more request. If there is a balancer, the port closes, so that it tries its next server.
-//  3. Once no call is left, or Options.Drain has passed, the rest are cut. A short drain skips stage 2.
+//  3. Once no call is left and the answers have arrived, or Options.Drain has passed, the rest are cut. A short drain skips stage 2.
 func (s *server) drain(port net.Listener) {
 	drain, linger := s.Drain, s.Linger
 	if lately(s.lastHealth.Load()) {
@@ -51,7 +51,9 @@ func (s *server) drain(port net.Listener) {
 		closePort(port)
 		s.closed.Store(true)
 		s.leave()
-		s.awaitIdle(began.Add(drain), lastCall)
+		for waits := true; waits; waits = time.Since(began) < drain && s.delivering() {
+			s.awaitIdle(began.Add(drain), lastCall)
+		}
 	}
 	s.stopping.Store(true)
 	if s.Cut != nil {
@@ -76,14 +78,19 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 			if now.Sub(balanced) >= shortNotice {
 				return false
 			}
-		} else if s.downloads.Load() > 0 || count(func(p *place) bool { return !p.late }) > 0 {
+		} else if count(func(p *place) bool { return !p.late }) > 0 {
 			owed = now
 		}
-		if s.calls.Load()+s.downloads.Load() > 0 || conns > before { // a new connection is about to bring a request
+		if s.calls.Load() > 0 || conns > before { // a new connection is about to bring a request
 			busy = now
 		}
-		if conns == 0 || now.Sub(busy) >= lastCall || now.Sub(owed) >= shortNotice || !now.Before(deadline) {
+		if conns == 0 || !now.Before(deadline) {
 			return true
+		} else if now.Sub(busy) >= lastCall || now.Sub(owed) >= shortNotice {
+			if !s.delivering() {
+				return true
+			}
+			owed, busy = now, now
 		}
 	}
 }
@@ -110,7 +117,7 @@ func (s *server) sendsAway(from *socket) bool {
 // awaitIdle returns at the deadline, or once no call is left: for the given time, if clients are connected.
 func (s *server) awaitIdle(deadline time.Time, quiet time.Duration) {
 	for busy := time.Now(); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if s.calls.Load()+s.downloads.Load() > 0 {
+		if s.calls.Load() > 0 {
 			busy = time.Now()
 		} else if s.conns.Load() == 0 || time.Since(busy) >= quiet {
 			return

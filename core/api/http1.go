@@ -23,7 +23,6 @@ type http1Conn struct {
 	stream  *stream
 	last    bool // the stream's response has been transmitted
 	closing bool // it takes no further request, and discards what comes
-	shut    bool // the client has been told that nothing more will be sent
 
 	coming int // bytes of the request's body that have yet to be parsed or discarded; -1 while it comes in chunks
 
@@ -39,11 +38,11 @@ const endOfHead = "\r\n\r\n"
 const maxDrain = 4 * openai.MaxBody
 
 func (c *http1Conn) listens() bool {
-	return c.stream == nil || c.stream.uploading || c.closing || len(c.unread) == 0
+	return !c.held && (c.stream == nil || c.stream.uploading || c.closing || len(c.unread) == 0)
 }
 
 func (c *http1Conn) receive() (unfinished bool) {
-	for requests := 0; !c.closed && !c.held; {
+	for requests := 0; !c.closed && !c.held && !c.finished; {
 		switch {
 		case c.stream != nil && c.stream.uploading:
 			c.receiveBody()
@@ -54,8 +53,8 @@ func (c *http1Conn) receive() (unfinished bool) {
 			if !c.discard() {
 				return false
 			}
-		case c.closing:
-			c.closePolitely()
+		case c.closing: // The client has sent more than maxDrain.
+			c.close()
 		case !c.skipEmptyLines():
 			return false
 		case c.stream != nil || requests > 0 && c.turnIsOver(): // One read can bring hundreds of requests.
@@ -87,9 +86,12 @@ func (c *conn) take(n int) (taken []byte) {
 
 // discard drops what has come of an unwanted body, and reports whether that was all.
 func (c *http1Conn) discard() bool {
-	c.coming -= len(c.take(c.coming))
+	n := len(c.take(c.coming))
+	c.coming -= n
 	if c.coming == 0 {
-		c.deadline = time.Time{}
+		c.deadline, c.discarded = time.Time{}, 0
+	} else if c.stream == nil {
+		c.noteDiscarded(n)
 	}
 	return c.coming == 0
 }
@@ -112,7 +114,7 @@ func (c *http1Conn) receiveHead() bool {
 		return false
 	}
 	st := &stream{conn: c.conn}
-	c.stream = st
+	c.stream, c.confirmed = st, c.written
 	if end < len(endOfHead) {
 		st.answer(nil, errHeaders)
 		return true
@@ -210,14 +212,8 @@ func (c *http1Conn) hangUp() {
 	if c.stream != nil && c.stream.uploading {
 		c.stream.answer(nil, errBody)
 	} else {
-		c.closePolitely()
+		c.finish()
 	}
-}
-
-// closePolitely also ends TLS in its own way.
-func (c *http1Conn) closePolitely() {
-	c.to.Close()
-	c.close()
 }
 
 // answerCleartext answers a client that speaks no TLS to a server that does. That is an error, unless it asks for /health:
@@ -292,6 +288,7 @@ func (c *http1Conn) send() {
 }
 
 func (c *http1Conn) sendAside(st *stream, out output, first bool) {
+	c.written += int64(len(out.body))
 	c.awaitClient(func() error {
 		_, err := c.to.Write(c.server.appendPart(nil, &st.form, out, st.call.stream, first))
 		return err
@@ -304,11 +301,10 @@ func (c *http1Conn) sent() {
 		c.last = false
 		st.close(wire.ClientGone)
 		if st.closing {
-			c.closePolitely()
+			c.finish()
 		}
-	case st == nil && c.closing && !c.shut:
-		c.shut = true
-		c.socket.closeWrite(c.to)
+	case st == nil && c.closing:
+		c.finish()
 	case st != nil && !st.uploading:
 		return
 	}
@@ -328,17 +324,30 @@ func (c *http1Conn) streams() iter.Seq[*stream] {
 
 // dismiss closes an idle connection: after lastCall, unless clients are steered, since one may be about to use it. It sends
 // no refusal in advance, since Java's clients would read that long afterwards, as the answer to their next request.
+//
+// A new connection is surely about to be used, and no client sends its first request again. So that one gets firstCall, or
+// its GOAWAY if it is to speak HTTP/2.
 func (c *http1Conn) dismiss() {
 	due := c.server.steered() || c.isDue(c.active.Add(lastCall))
-	if due && c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() && !c.socket.hasUnread() && !c.socket.isBehind(0) {
-		c.close()
+	if c.written == 0 {
+		due = !c.socket.choseHTTP2 && c.isDue(c.active.Add(firstCall))
 	}
+	if due && c.isIdle() {
+		c.finish()
+	}
+}
+
+// isIdle reports whether nothing is under way in either direction, as far as the kernel knows.
+func (c *http1Conn) isIdle() bool {
+	return !c.finished && c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() &&
+		!c.socket.hasUnread() && !c.socket.isBehind(0)
 }
 
 // end does not end TLS in the middle of a response, which a client of HTTP/1.0 would then take for whole.
 func (c *http1Conn) end() {
 	if c.stream == nil && !c.held {
-		c.to.Close()
+		c.finish()
+	} else {
+		c.close()
 	}
-	c.close()
 }

@@ -56,6 +56,8 @@ type http2Conn struct {
 	open     map[uint32]*stream
 	lastID   uint32         // the highest that the client has used
 	ready    []*stream      // those that may have something to send, in turn
+	served   []*stream      // during a write, those that go to the back of ready
+	ending   []*stream      // whose last frames have been transmitted, and which close once the kernel has those
 	out      []byte         // frames for the next write
 	memory   *[]byte        // of out, if that is borrowed
 	encoder  *hpack.Encoder // writes to block
@@ -73,8 +75,7 @@ type http2Conn struct {
 	fragile     bool   // it may be Python's or Node's, some of whose releases do so too
 	justRefused bool   // its latest response was a 429, or the 503 of a failing server
 	finalID     uint32 // the highest that is still served
-	pinged      int64  // what dataSent was at the last ping; see holdDrain
-	arrived     int64  // and at the last that the client has answered
+	pinged      int64  // how much had been written at the last ping; see askArrival
 }
 
 // hasGreeting reports whether b has all of a client's preface and its first frame, or is none.
@@ -112,14 +113,7 @@ func (from *conn) beginHTTP2() {
 		cancels: rate.NewLimiter(cancelRate, maxStreams),
 	}
 	c.encoder = hpack.NewEncoder(&c.block)
-	c.framer = http2.NewFramer(nil, readerFunc(func(b []byte) (int, error) {
-		if len(c.unread) == 0 {
-			return 0, errProtocol // The headers are longer than readSize.
-		}
-		return copy(b, c.take(len(b))), nil
-	}))
-	c.framer.SetMaxReadFrameSize(maxFrame)
-	c.framer.SetReuseFrames()
+	c.newFramer()
 	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxHeader
 	if c.greet() != nil {
 		c.close()
@@ -129,6 +123,18 @@ func (from *conn) beginHTTP2() {
 	unwatch, done := context.AfterFunc(c.server.leaving, func() { c.do(c.dismiss) }), c.done
 	c.done = func() { unwatch(); done() }
 	c.transmit()
+}
+
+// newFramer makes a framer that decodes no headers.
+func (c *http2Conn) newFramer() {
+	c.framer = http2.NewFramer(nil, readerFunc(func(b []byte) (int, error) {
+		if len(c.unread) == 0 {
+			return 0, errProtocol
+		}
+		return copy(b, c.take(len(b))), nil
+	}))
+	c.framer.SetMaxReadFrameSize(maxFrame)
+	c.framer.SetReuseFrames()
 }
 
 // greet reads the client's preface and settings, and puts the server's in the scratch's wire.
@@ -164,7 +170,11 @@ var (
 	errCancelled = errors.New("the client has cancelled an open stream")
 )
 
-func (c *http2Conn) listens() bool { return !c.closing && !c.slowed }
+// listens is true also while a write waits for the client, who may itself be waiting to write (RFC 9113, 5.2.2). That ends
+// only once the client has caused many frames, or records of TLS, which it does not read.
+func (c *http2Conn) listens() bool {
+	return !c.closing && !c.slowed && (!c.held || len(c.out) < maxWrite/2 && c.socket.Backlog() < 4*maxWrite)
+}
 
 // receive handles the frames that have come, and then starts the requests that they have completed. So a request reaches the
 // backend only after the frames that came with it, and not at all if one of those cancels it.
@@ -192,8 +202,8 @@ func (c *http2Conn) receive() (unfinished bool) {
 }
 
 func (c *http2Conn) receiveFrame() {
-	frame, err := c.framer.ReadFrame()
-	if err == nil {
+	frame, err := c.readFrame()
+	if frame != nil && err == nil {
 		err = c.handle(frame)
 	}
 	if e, ok := err.(http2.StreamError); ok {
@@ -223,7 +233,7 @@ func (c *http2Conn) slowDown(d time.Duration) {
 }
 
 // over reports whether the connection is closed, or has said that it will be.
-func (c *http2Conn) over() bool { return c.closing || c.closed }
+func (c *http2Conn) over() bool { return c.closing || c.finished || c.closed }
 
 func (c *http2Conn) hangUp() { c.goAway(nil) }
 func (c *http2Conn) end()    { c.goAway(nil) }
@@ -235,6 +245,8 @@ func (c *http2Conn) forget(st *stream) {
 	c.uploaded = slices.DeleteFunc(c.uploaded, func(other *stream) bool { return other == st })
 	if len(c.open) == 0 {
 		c.dismiss()
+	} else {
+		c.askForDrain()
 	}
 }
 
@@ -250,13 +262,15 @@ func (c *http2Conn) handle(frame http2.Frame) error {
 	switch f := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		switch {
-		case len(f.PseudoFields()) > 0 && h.StreamID > c.lastID && h.StreamID%2 == 1:
+		case c.isNew(h.StreamID):
 			return c.begin(f)
 		case len(f.PseudoFields()) > 0 || !f.StreamEnded() || h.StreamID > c.lastID:
 			return errProtocol
 		case st != nil: // trailers, which only end the body
 			return c.receiveData(st, nil, true)
 		}
+	case *http2.HeadersFrame: // see skipHeaders
+		c.lastID = max(c.lastID, h.StreamID)
 	case *http2.DataFrame:
 		c.received += int(h.Length)
 		if c.received > receiveWindow/2 {
@@ -272,6 +286,7 @@ func (c *http2Conn) handle(frame http2.Frame) error {
 			return errCancelled
 		}
 	case *http2.WindowUpdateFrame:
+		c.moved = c.w.now
 		if h.StreamID == 0 {
 			c.window += int64(f.Increment)
 		} else if st != nil {
@@ -296,7 +311,7 @@ func (c *http2Conn) handle(frame http2.Frame) error {
 			c.frame(http2.FramePing, http2.FlagPingAck, 0, f.Data[:])
 			c.sendAtTick()
 		} else {
-			c.arrived = int64(binary.BigEndian.Uint64(f.Data[:]))
+			c.confirmed = max(c.confirmed, int64(binary.BigEndian.Uint64(f.Data[:])))
 		}
 	case *http2.PushPromiseFrame:
 		return errProtocol
@@ -356,7 +371,8 @@ func (c *http2Conn) sendAtTick() {
 	}
 }
 
-// send sends the waiting output of every stream in one write.
+// send sends the waiting output of every stream in one write. A stream that gets some of the connection's window, and wants
+// more, goes behind those that got none.
 func (c *http2Conn) send() {
 	c.wokenMu.Lock()
 	for _, st := range c.woken {
@@ -370,11 +386,15 @@ func (c *http2Conn) send() {
 	giveBack(&c.memory)
 	visited, more := 0, false
 	for n := len(c.ready); visited < n && len(c.out) < maxWrite; visited++ {
-		st := c.ready[visited]
+		st, before := c.ready[visited], c.dataSent
 		st.queued = false
 		more = c.sendStream(st) || more
+		if st.queued && c.dataSent > before {
+			c.ready, c.served = slices.Delete(c.ready, len(c.ready)-1, len(c.ready)), append(c.served, st)
+		}
 	}
-	c.ready = slices.Delete(c.ready, 0, visited)
+	c.ready = append(slices.Delete(c.ready, 0, visited), c.served...)
+	c.served = slices.Delete(c.served, 0, len(c.served))
 	if more || len(c.out) >= maxWrite {
 		c.queueWrite(false)
 		c.server.Writers.Flush()
@@ -386,8 +406,15 @@ func (c *http2Conn) send() {
 }
 
 func (c *http2Conn) sent() {
+	c.dirty = c.dirty && !c.ticking // A client chooses when a write ends, and must not get a refusal before its tick that way.
+	for _, st := range c.ending {
+		if !st.closed {
+			st.close(wire.ClientGone)
+		}
+	}
+	c.ending = slices.Delete(c.ending, 0, len(c.ending))
 	if c.flushed {
-		c.close()
+		c.finish()
 	}
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -10,9 +11,9 @@ import (
 // dismiss asks the client to begin no more streams here, if it is time to (RFC 9113, 6.8). Those that it has begun go
 // on.
 func (c *http2Conn) dismiss() {
-	c.holdDrain() // Python's client takes no ping after GOAWAY.
-	due := c.server.sendsAway(&c.socket) || c.outstayed()
-	if c.dismissed || c.over() || !due || c.lastID == 0 || c.python && len(c.open) > 0 {
+	c.askForDrain()
+	due := c.finalID < math.MaxInt32 || c.server.sendsAway(&c.socket) || c.outstayed()
+	if c.dismissed || c.over() || !due || c.lastID == 0 || len(c.open) > 0 && (c.python || c.fragile && c.finalID < math.MaxInt32) {
 		return
 	}
 	if c.python { // It sends a request that crosses this frame again, but only if the frame rules that request out.
@@ -37,45 +38,47 @@ func (c *http2Conn) sendAway(pings uint32) {
 	} else if pings == 0 {
 		c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.finalID)<<32))
 	} else {
-		c.frame(http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.dataSent)))
+		c.frame(http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.written)))
 		time.AfterFunc(10*time.Millisecond, func() { c.do(func() { c.sendAway(pings - 1) }) })
 	}
 	c.sendAtTick()
 }
 
-// putsOff reports whether to ignore a new stream, so that a busy Python client falls idle before the drain ends. It
+// putsOff reports whether to ignore a new stream, so that a client that can be sent away only when it is idle falls idle. It
 // sends the request again once it is dismissed.
+//
+// In a drain's second half its open streams go on. On a server that cannot serve they might wait for half a minute, while
+// the balancer has another that can. So they get their errors.
 func (c *http2Conn) putsOff(id uint32) bool {
-	if c.python && len(c.open) > 0 && c.server.halfway.Load() && c.server.sendsAway(&c.socket) {
-		c.finalID = min(c.finalID, c.lastID)
+	s := c.server
+	switch since := s.failingSince.Load(); {
+	case len(c.open) == 0 || c.finalID < math.MaxInt32:
+	case c.fragile && since != nil && c.socket.stranded() && s.steered() && c.isDue(since.Add(firstCall)):
+		c.finalID = c.lastID
+		for _, p := range c.socket.openCalls() {
+			go s.evictCall(p)
+		}
+	case c.python && s.halfway.Load() && s.sendsAway(&c.socket):
+		c.finalID = c.lastID
 	}
 	c.lastID = id
 	return id > c.finalID
 }
 
-// holdDrain keeps a stopping server up until large answers have reached the client, which a ping shows. If the socket
-// closed sooner, the client's next frame would reset it, and lose all that is still in a kernel or a balancer.
-func (c *http2Conn) holdDrain() {
-	s, sent := c.server, c.dataSent
-	if s.leaving.Err() == nil || c.over() || len(c.open) > 0 || sent-c.pinged < defaultWindow || c.socket.late ||
-		c.python && c.dismissed {
-		return
+// askForDrain asks at once whether the answers for which a drain waits have arrived.
+func (c *http2Conn) askForDrain() {
+	if c.server.leaving.Err() != nil && c.owed > c.pinged && c.owed-c.confirmed >= leastHeld && c.askArrival(0) {
+		c.sendAtTick()
 	}
-	c.pinged = sent
-	c.frame(http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(sent)))
-	c.sendAtTick()
-	s.downloads.Add(1)
-	go func() {
-		defer s.downloads.Add(-1)
-		// An idle client may answer no ping. One that is reading makes room now and then.
-		for window, moved, done := int64(0), time.Now(), false; !done && time.Since(moved) < downloadPause; {
-			time.Sleep(cutTimeout)
-			c.do(func() {
-				done = c.over() || c.arrived >= sent || c.pinged != sent
-				if c.window != window {
-					window, moved = c.window, time.Now()
-				}
-			})
-		}
-	}()
+}
+
+// askArrival adds a ping to the next write, if some number of bytes have been written since the last, and reports whether it has.
+// Its answer confirms them: see [delivery].
+func (c *http2Conn) askArrival(after int64) bool {
+	asks := c.written-c.pinged >= after && !c.over() && !(c.python && c.dismissed) // Python's client takes no ping after GOAWAY.
+	if asks {
+		c.pinged = c.written
+		c.frame(http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.written)))
+	}
+	return asks
 }

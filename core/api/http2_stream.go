@@ -36,22 +36,27 @@ func (c *http2Conn) begin(f *http2.MetaHeadersFrame) error {
 	st := &stream{conn: c.conn}
 	st.number, st.ended, st.method, st.length = f.StreamID, f.StreamEnded(), f.PseudoValue("method"), -1
 	path, ok := pathOf(f.PseudoValue("path"))
-	malformed := !ok || st.method == "" || f.PseudoValue("scheme") == ""
+	malformed, size := !ok || st.method == "" || f.PseudoValue("scheme") == "", uint32(0)
+	for _, field := range f.Fields {
+		size += field.Size()
+	}
+	tooLarge := f.Truncated || size > maxHeader
 	for _, field := range f.RegularFields() {
 		forbidden := slices.Contains(connectionHeaders, field.Name) || field.Name == "te" && field.Value != "trailers"
 		malformed = malformed || forbidden || !st.add(field.Name, field.Value)
 	}
-	if malformed {
+	if malformed && !tooLarge {
 		return http2.StreamError{StreamID: st.number, Code: http2.ErrCodeProtocol}
 	} else if c.putsOff(st.number) {
 		return nil
-	} else if len(c.open) == maxStreams {
+	} else if len(c.open)-len(c.ending) >= maxStreams {
 		return http2.StreamError{StreamID: st.number, Code: http2.ErrCodeRefusedStream}
 	}
 	c.open[st.number], c.lastID, st.host, st.path = st, st.number, f.PseudoValue("authority"), path
 	c.server.noteRecovery()
 	c.dismiss()
-	if f.Truncated {
+	c.askArrival(1 << 20) // so that little is left unconfirmed when the client falls silent
+	if tooLarge {
 		st.answer(nil, errHeaders)
 		return nil
 	} else if !st.admit() {
@@ -88,6 +93,7 @@ func (c *http2Conn) enqueue(st *stream) {
 
 func (c *http2Conn) answer(st *stream, out output) {
 	c.accept(st, out)
+	st.began = c.w.now
 	st.head = head{} // It may have no reservation, and so must not keep the client's headers while it waits.
 	c.enqueue(st)
 	c.sendAtTick()
@@ -136,10 +142,10 @@ func (c *http2Conn) sendStream(st *stream) (caughtUp bool) {
 	for len(st.unsent) > 0 || st.last {
 		n := max(0, min(int64(len(st.unsent)), maxFrame, c.window, c.initial+st.credit))
 		if len(st.unsent) > 0 && (n == 0 || len(c.out) >= maxWrite) {
+			if !behind && len(st.unsent) <= smallBody { // It has just been taken, and may be in the scratch.
+				st.unsent = bytes.Clone(st.unsent)
+			}
 			if st.deadline.IsZero() {
-				if len(st.unsent) <= smallBody { // It may be in the scratch.
-					st.unsent = bytes.Clone(st.unsent)
-				}
 				st.moved = time.Now()
 				c.awaitWindow(st)
 			}
@@ -152,7 +158,7 @@ func (c *http2Conn) sendStream(st *stream) (caughtUp bool) {
 		if st.last && len(st.unsent) == 0 {
 			c.frame(http2.FrameData, http2.FlagDataEndStream, st.number, data)
 			// Any more of the request is ignored. The protocol allows a reset here, but curl would report that in place of the response.
-			st.close(wire.ClientGone)
+			st.unsent, st.last, st.deadline, c.ending = nil, false, time.Time{}, append(c.ending, st)
 			return false
 		}
 		c.frame(http2.FrameData, 0, st.number, data)
@@ -193,7 +199,8 @@ func (c *http2Conn) awaitWindow(st *stream) {
 	st.setDeadline(time.Now().Add(c.server.ClientTimeout))
 }
 
-// windowExpired gives a stream that is behind more time, or resets it. Under a release schedule, room that a client
+// windowExpired gives a stream that is behind more time, or resets it. One with no call waits only beside one that has.
+// Under a release schedule, room that a client
 // makes is used only at the next tick. That excuse is limited, so that nobody can tie up calls or memory by trickling.
 func (c *http2Conn) windowExpired(st *stream) {
 	const leastRate = 1 << 10 // bytes a second
@@ -206,7 +213,7 @@ func (c *http2Conn) windowExpired(st *stream) {
 	}
 	waitsForTicks := s.UntilTick != nil && float64(sent) >= leastRate*s.ClientTimeout.Seconds() &&
 		time.Since(st.began) < longestWait && !s.shortOfMemory()
-	if waitsForTicks || st.call != nil && s.mayWait(st.began, st.moved) {
+	if waitsForTicks || len(c.socket.openCalls()) > 0 && s.mayWait(st.began, st.moved) {
 		c.awaitWindow(st)
 		return
 	}

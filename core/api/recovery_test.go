@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/api"
@@ -129,7 +130,55 @@ func TestRefusedMediaGetTheWordsOnWhichClaudeCodeLeavesThemOut(t *testing.T) {
 			t.Errorf("%s got %d: %s", block, status, text)
 		}
 	}
-	if text := openai.EngineErrors[wire.Rejected].Message; !strings.Contains(text, "could not process image") {
-		t.Errorf("an engine's refusal says: %s", text)
+}
+
+func TestARejectionSpeaksOfImagesOnlyIfItsRequestHadOne(t *testing.T) {
+	s := newStage(t, api.Options{})
+	for block, named := range map[string]bool{
+		`{"type":"image_url","image_url":{"url":"data:image/png;base64,AAAA"}}`: true, `{"type":"text","text":"a"}`: false,
+	} {
+		response := s.post(`{"model":"nano","messages":[{"role":"user","content":[` + block + `]}]}`)
+		openaitest.To(await(t, s.calls)).Release(&link.Piece{Finish: wire.Rejected}, nil)
+		if text := s.body(await(t, response)); !strings.Contains(text, "rejected_by_engine") ||
+			strings.Contains(text, "could not process image") != named || strings.Contains(text, "image") != named {
+			t.Errorf("%s got %s", block, text)
+		}
+	}
+}
+
+func TestAPanicInAParserFailsOnlyItsRequest(t *testing.T) {
+	var panicked atomic.Bool
+	s := newStage(t, api.Options{FieldRules: func() (none wire.FieldRules) {
+		if !panicked.Swap(true) {
+			panic("Secret")
+		}
+		return none
+	}})
+	s.wantError(await(t, s.post(unstreamed)), 500, "unavailable")
+	s.post(unstreamed)
+	await(t, s.calls)
+}
+
+func TestLongInstructionsNeedRoomOnlyOnce(t *testing.T) {
+	s := newStage(t, api.Options{MaxBytes: 16 << 20})
+	body := `{"model":"nano","input":"a","instructions":"` + strings.Repeat("x", 1<<20) + `"}`
+	for finish, status := range map[wire.FinishReason]int{wire.ContextTooLong: 400, wire.Stop: 200} {
+		_, in := s.dial(strings.Replace(head(len(body)), path, openai.ResponsesPath, 1) + body)
+		openaitest.To(await(t, s.calls)).Release(&link.Piece{Finish: finish}, nil)
+		if r := s.read(in); r.StatusCode != status {
+			t.Errorf("%v got %s", finish, r.Status)
+		}
+	}
+}
+
+func TestAWholeNumberMayHaveAPointOrAnExponent(t *testing.T) {
+	for text, want := range map[string]uint32{
+		"40": 40, "40.0": 40, "4e1": 40, "0.4E+2": 40, "400e-1": 40,
+		"40.5": 0, "40.00000000000000000001": 0, "1e30": 0, "1e999999999": 0, "4e-999999": 0, `"40"`: 0, "40." + strings.Repeat("0", 1<<20): 0,
+	} {
+		q, err := openai.Parse(openai.DialectAt(path, ""), []byte(strings.Replace(unstreamed, "{", `{"top_k":`+text+",", 1)), 9)
+		if (err == nil) != (want > 0) || err == nil && q.TopK != want {
+			t.Errorf("%.30s gave %v", text, err)
+		}
 	}
 }

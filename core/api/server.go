@@ -9,8 +9,8 @@
 //     grow without bound. A request costs at most a fixed time for each of its bytes.
 //
 // Read call.go first: [Backend] and [Call] are the whole interface to the tap. loops.go gives each connection its turns,
-// conn.go has what a turn is, and stream.go follows a request. HTTP/1.1 and HTTP/2 are our own, because net/http takes a
-// wake-up and a write for each token: see journal/http-server.md.
+// conn.go has what a turn is, stream.go follows a request, and closing.go ends a connection. HTTP/1.1 and HTTP/2 are our own, because
+// net/http takes a wake-up and a write for each token: see journal/http-server.md.
 package api
 
 import (
@@ -118,8 +118,8 @@ type server struct {
 
 	conns     atomic.Int64 // open sockets
 	calls     atomic.Int64 // reservations
+	panics    atomic.Int64 // in the parsers
 	unproxied atomic.Int64 // named balancers' connections that had no PROXY header
-	downloads atomic.Int64 // answers that have ended, but may not have arrived; see [http2Conn.holdDrain]
 
 	bytes, openBytes, answerBytes memory // of the reservations, and of the calls' charges
 
@@ -189,6 +189,7 @@ func newServer(backend Backend, o Options) *server {
 	o.Metrics.Gauge("http_unwritten_replies", "Connections with output that waits for a writer.", monitor.Of(s.Writers.waiting))
 	o.Metrics.Counter("http_missing_proxy_headers_total", "Connections from --proxy-protocol-from that were closed for lack of a PROXY header.",
 		monitor.Of(s.unproxied.Load))
+	o.Metrics.Counter("http_parser_panics_total", "Requests that failed on a bug in a parser.", monitor.Of(s.panics.Load))
 	s.rejected = o.Metrics.CounterBy("code", "http_errors_total", "Responses with an error status.",
 		openai.ErrorCodes...)
 	s.abandoned = o.Metrics.CounterBy("finish_reason", "http_cancelled_total",
@@ -296,23 +297,11 @@ func (s *server) start(st *stream, body []byte, fit func(int) bool) (*Call, *ope
 		socket.acknowledge()
 	}
 	d := openai.DialectAt(h.path, h.agent)
-	request, err := openai.ParseUnder(s.FieldRules(), d, body, s.MaxTokens)
-	if err != nil {
-		return nil, clientError(err)
-	}
-	defer request.Discard()
-	model := s.model(request.Model)
-	if model == nil {
-		return nil, openai.ErrUnknownModel
-	}
-	if blind := request.Blind(d, model); blind != nil {
-		if request, err = openai.ParseUnder(s.FieldRules(), blind, body, s.MaxTokens); err != nil {
-			return nil, clientError(err)
-		}
-	}
-	if e := request.CheckFeatures(model); e != nil {
+	request, model, e := s.parse(d, body)
+	if e != nil {
 		return nil, e
 	}
+	defer request.Discard()
 	if len(request.Prompt) > s.MaxBody() {
 		return nil, openai.ErrPromptSize
 	} else if len(request.Prompt) > max(len(body), smallBody) && !fit(len(request.Prompt)) {

@@ -20,16 +20,17 @@ import (
 
 // A socket is a client's connection beneath TLS, which can be read and written without blocking.
 //
-// Its backlog is bounded, because its [conn] is neither written nor read while it has one.
+// Its backlog is bounded, because its [conn] is not written while it has one. See also [http2Conn.listens].
 type socket struct {
 	nonblock.Conn
-	sealed *[]byte // where writes go, while they are being gathered
-	conn   *conn
-	server *server
-	closed atomic.Bool
-	signed bool // see [wire.Connection]
-	alpn   bool // the client named a protocol in its handshake
-	late   bool // it was accepted after the server began to send clients away
+	sealed     *[]byte // where writes go, while they are being gathered
+	conn       *conn
+	server     *server
+	closed     atomic.Bool
+	signed     bool // see [wire.Connection]
+	alpn       bool // the client named a protocol in its handshake
+	choseHTTP2 bool // and that was HTTP/2
+	late       bool // it was accepted after the server began to send clients away
 
 	proxied  bool // it is from Options.ProxyProtocolFrom
 	forwards bool // it is from Options.ForwardedForFrom
@@ -240,6 +241,18 @@ func (s *socket) isBehind(bytes int) bool {
 		n, err := unix.IoctlGetInt(fd, unsentBytes)
 		return err == nil && n > bytes
 	})
+}
+
+// unacknowledged returns how many bytes the kernel holds for the client, unless the connection has been reset.
+func (s *socket) unacknowledged() (bytes int64) {
+	const queuedBytes = 0x5411 // Linux's SIOCOUTQ
+	s.Control(func(fd int) {
+		if _, err := syscall.Getpeername(fd); err == nil {
+			n, _ := unix.IoctlGetInt(fd, queuedBytes)
+			bytes = int64(n)
+		}
+	})
+	return bytes
 }
 
 // acknowledge has the kernel acknowledge an upload now, and not with the answer. A client that uses BBR would take the

@@ -215,6 +215,9 @@ func (st *stream) close(why wire.FinishReason) {
 	if st.reservation.server != nil {
 		st.reservation.release()
 	}
-	c.active = c.w.now
+	c.active, c.moved = c.w.now, c.w.now
+	if st.call != nil && (!st.place.late || c.server.closed.Load()) {
+		c.owed = c.written
+	}
 	c.protocol.forget(st)
 }

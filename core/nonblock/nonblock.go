@@ -185,6 +185,13 @@ func (c *Conn) CaughtUp() bool {
 	return c.cleared == nil && c.err == nil
 }
 
+// Backlog returns how many bytes wait behind those that are being sent.
+func (c *Conn) Backlog() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.backlog)
+}
+
 // Err returns why a backlog could not be sent, or nil.
 func (c *Conn) Err() error {
 	c.mu.Lock()

@@ -50,7 +50,6 @@ var (
 // words never reach the client, since no replay could check them.
 //
 // The operator chooses among these, so each one more lets it signal more. See [wire.ErrorKindBits].
-// Claude Code tries again without its pictures if it reads "could not process image".
 var EngineErrors = map[wire.FinishReason]*Error{
 	wire.Unauthorized:   {Status: 401, Code: "invalid_api_key", Message: "The inference server did not accept the API key. Check the Authorization header."},
 	wire.Unpaid:         {Status: 402, Code: "payment_required", Message: "The operator wants payment before it serves this API key. Check your account."},
@@ -59,8 +58,16 @@ var EngineErrors = map[wire.FinishReason]*Error{
 	wire.OverQuota10s:   overQuota("10"),
 	wire.OverQuota60s:   overQuota("60"),
 	wire.ContextTooLong: ContextTooLong(0), // a call puts in its own model's
-	wire.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Perhaps it could not process images, tools or schemas, or the order of the messages. In Codex, /compact leaves the images out."},
+	wire.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Perhaps the cause is its tools or schemas, or the order of its messages."},
 }
+
+// ErrRejectedWithImages replaces the error for [wire.Rejected] if the request has images, and none of its answer was sent.
+// Claude Code tries again without its pictures if it reads "could not process image", and gives up if it had none.
+var ErrRejectedWithImages = &Error{Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. " +
+	"Perhaps it could not process images, tools or schemas, or the order of the messages. In Codex, /compact leaves the images out."}
+
+// HasImages reports whether the prompt has any.
+func (q *Request) HasImages() bool { return q.prompt.images > 0 }
 
 // ContextTooLong returns that error for a model with the given context. Agents shorten a conversation, and routers
 // turn to a larger model, only if they know its words. So it has both OpenAI's and Anthropic's.

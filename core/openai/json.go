@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"math/big"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -285,13 +287,28 @@ func (r *Reader) bool() bool {
 	return kind == 't'
 }
 
-// Int reads an integer in the given range.
+// Int reads an integer in the given range. It may be written with a point or an exponent, as in 40.0.
 func (r *Reader) Int(least, most int64) int64 {
-	n, err := strconv.ParseInt(string(r.value()), 10, 64)
+	text := r.value()
+	n, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil && text.Kind() == '0' {
+		n, err = strconv.ParseInt(digitsOf(string(text)), 10, 64)
+	}
 	if err != nil || n < least || n > most {
 		r.Invalid(fmt.Sprintf("must be an integer from %d to %d", least, most))
 	}
 	return n
+}
+
+// digitsOf writes a whole number of JSON in digits alone. It returns "" if the number is not whole, or is far too long.
+func digitsOf(number string) string {
+	_, exponent, _ := strings.Cut(strings.ToLower(number[:min(len(number), 64)]), "e")
+	if len(number) > 64 || len(exponent) > len("+000") {
+		return ""
+	} else if exact, ok := new(big.Rat).SetString(number); ok && exact.IsInt() {
+		return exact.Num().String()
+	}
+	return ""
 }
 
 // float reads a number, and rounds it to 32 bits.

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/receipt/bodies"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -27,10 +28,11 @@ type releaser struct {
 	url     string
 	started chan *exchange
 	roots   []wire.Hash // of each record's receipts
+	end     uint64      // of the next records in the lane, of which none is committed
 }
 
 func newReleaser(t *testing.T) *releaser {
-	c, s := nodetest.New(t, nil), &session{id: wire.LaneID{Tap: "tap-0", Number: 1}}
+	c, s := nodetest.New(t, nil), &session{id: wire.LaneID{Tap: "tap-0", Number: 1}, writer: new(lanewriter.Writer)}
 	s.tap = &tap{self: c.Self("tap-0"), released: func(time.Time) {}}
 	r := &releaser{T: t, session: s, started: make(chan *exchange, 1)}
 	r.url = "http://" + openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
@@ -59,7 +61,7 @@ func (r *releaser) release(exchanges ...*exchange) {
 		m.frame.Pieces = append(m.frame.Pieces, link.Piece{Text: []byte("a")})
 	}
 	r.session.encode(m, nil)
-	m.place(uint64(len(r.roots)), 0)
+	m.place(uint64(len(r.roots)), r.end)
 	r.roots = append(r.roots, m.basis.release.Root)
 	r.session.handOver(m, nil)
 }
@@ -113,4 +115,16 @@ func TestUnderAScheduleAStreamThatIsCutAfterAnInterimReceiptGetsATrueOne(t *test
 	x.response.SendInterim()
 	x.response.Fail(openai.ErrUnavailable)
 	r.check(response, claim)
+}
+
+func TestTextThatIsHandedOverBeforeItsCommitIsNotSent(t *testing.T) {
+	r := newReleaser(t)
+	x, response := r.open()
+	defer response.Body.Close()
+	r.end = 1
+	r.release(x)
+	x.response.Fail(openai.ErrSlow) // in case it is still open
+	if body, _ := io.ReadAll(response.Body); bytes.Contains(body, []byte(`"content"`)) || !bytes.Contains(body, []byte(`"unavailable"`)) {
+		t.Errorf("the client got %s", body)
+	}
 }

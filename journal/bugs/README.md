@@ -727,6 +727,15 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The tap's server: overload and drains
 
+- [Closing a connection reset its last answer](closing-resets-its-answer.md)
+- [An orderly restart cut the downloads that HAProxy still held](restart-cuts-what-haproxy-holds.md)
+- [A failing tap closed new connections before their first request](failing-tap-closes-new-connections.md)
+- [Python's HTTP/2 client stayed on a tap that was cut off](python-stays-on-a-failing-tap.md)
+- [An HTTP/2 connection was not read while a write waited](http2-is-not-read-while-blocked.md)
+- [One download took all of an HTTP/2 connection's window](one-stream-takes-the-window.md)
+- [One large header ended every stream of an HTTP/2 connection](large-header-ends-the-connection.md)
+- [The guide's nginx and Traefik cut what a link allows](guides-proxies-cut-answers.md)
+- [A parser's panic would end the tap, and one wrong call would release text early](two-slips-away-from-the-worst.md)
 - [A tap that had recovered still gave Java's clients 503](stale-refusal-on-an-idle-connection.md)
 - [A link that carried large prompts then stood still](slices-ran-up-a-wait.md)
 - [The operator's status called the ledger well while it had stopped every link](status-hid-a-stopped-ledger.md)
@@ -782,6 +791,10 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### APIs and billing
 
+- [Very long instructions got 503 for good](long-instructions-get-503.md)
+- [A whole number was refused if it had a point](whole-number-with-a-point.md)
+- [A web page could not read a request's id](page-cannot-read-the-id.md)
+- [Every rejection blamed a picture](rejection-blames-a-picture.md)
 - [Hints and Codex's tools were refused](agents-hints-refused.md)
 - [An answer stopped at 4,096 tokens though nobody asked](answers-cut-at-4096.md)
 - [With Mistral's templates, an agent's second turn got 400](call-ids-are-refused.md)

@@ -55,7 +55,8 @@ type Writer struct {
 	sent     link.Sent
 	preamble wire.Hash
 
-	needsEvents bool  // some of its keep-alives must be events
+	needsEvents bool // some of its keep-alives must be events
+	hasImages   bool
 	keepAlives  uint8 // how many it has had, modulo 256
 
 	// Receipts, if it is set during the backend's Start, is asked for a receipt when a stream that lacks
@@ -85,6 +86,7 @@ func (w *Writer) Init(call *api.Call) {
 	w.client, w.encoder, w.context = call, call.Dialect.NewEncoder(q, call.Salt), call.Model.Context
 	w.stream, w.everyRelease, w.embeds = q.Stream, call.EveryRelease, link.Embeds(q.Prompt)
 	w.needsEvents = q.FromCodex() && !call.EveryRelease // A client that checks receipts takes only the comment.
+	w.hasImages = q.HasImages()
 	if call.Metered {
 		w.meter = &meter{id: openai.IDOf(call.Salt), model: call.Model.Name}
 	}
@@ -301,6 +303,8 @@ func (w *Writer) breakOff(e *openai.Error) bool {
 func (w *Writer) fail(last *api.Part, e *openai.Error) bool {
 	if e == openai.EngineErrors[wire.ContextTooLong] {
 		e = openai.ContextTooLong(w.context)
+	} else if e == openai.EngineErrors[wire.Rejected] && w.hasImages && !w.begun {
+		e = openai.ErrRejectedWithImages
 	}
 	if w.begun || w.keptAlive {
 		last.Closing = w.encoder.Failure(nil, e)

@@ -262,14 +262,21 @@ func (w *Writer) Hold(n int) bool {
 
 // fitsPiece reports whether there is room to encode a piece. The caller holds w.mu.
 func (w *Writer) fitsPiece(p *link.Piece) bool {
-	text, events := len(p.Text), 1
+	if len(p.Text) == 0 && p.Finish != wire.Open && !p.Finish.Complete() { // It is only an error.
+		return true
+	}
+	text, settings, events := len(p.Text), 0, 1
 	for range new(link.Decoder).Events(p.Text) {
 		events++
 	}
-	if w.keeper != nil {
-		text = repeats * (text + w.keeper.Kept)
+	if k := w.keeper; k != nil { // The settings are JSON already, and only the last event has the bulky ones.
+		small, bulky := len(k.Settings.Small), len(k.Settings.Bulky)
+		text, settings = repeats*(text+k.Kept-small-bulky), repeats*small
+		if p.Finish.Complete() {
+			settings += bulky
+		}
 	}
-	return w.client.Fits(w.holds(), text*encodedByte+events*encodedEvent)
+	return w.client.Fits(w.holds(), text*encodedByte+settings+events*encodedEvent)
 }
 
 // holds returns how many bytes of the response are on this side of the server. The caller holds w.mu.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -68,6 +69,8 @@ func Start(t *testing.T, c *harness.Cluster, example Example, o Options) (url st
 	case TraefikStream, TraefikHTTPS:
 		argv = []string{harness.Tool(t, "traefik"), "--entryPoints.websecure.address=" + address, "--providers.file.filename=" + file,
 			"--global.checkNewVersion=false", "--log.level=WARN", "--log.noColor"}
+		guide, _ := os.ReadFile(guidePath)
+		argv = append(argv, regexp.MustCompile("--entryPoints[^` ]+").FindAllString(string(guide), -1)...)
 	}
 	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
@@ -97,9 +100,11 @@ const (
 	nginxFiles = "access_log off; client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;"
 )
 
+const guidePath = "../../docs/operate/running.md"
+
 // text returns the first block of code under the example's heading.
 func (e Example) text(t *testing.T) string {
-	guide, err := os.ReadFile("../../docs/operate/running.md")
+	guide, err := os.ReadFile(guidePath)
 	_, text, found := strings.Cut(string(guide), "## "+string(e)+"\n")
 	if !found {
 		t.Fatalf("the guide has no heading %q: %v", e, err)

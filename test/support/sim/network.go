@@ -238,6 +238,7 @@ type conn struct {
 	sent      time.Time // when the last byte that was written has left
 	maxUnsent int       // see LimitUnsent
 	closed    bool
+	shut      bool // for writing
 	dropped   bool // it was closed with some of the peer's bytes unread, or more came afterwards
 	lost      bool // its machine lost power, so the peer was told nothing
 	unheard   bool // it has written to a peer that was lost, whose machine will reset the connection when it is back
@@ -321,7 +322,7 @@ func (c *conn) Write(b []byte) (int, error) {
 	time.Sleep(c.untilRoom())
 	c.wake.L.Lock()
 	defer c.wake.L.Unlock()
-	if c.closed {
+	if c.closed || c.shut {
 		return 0, net.ErrClosed
 	}
 	if len(b) > 0 {
@@ -387,6 +388,17 @@ func (c *conn) Close() error {
 	c.wake.L.Lock()
 	defer c.wake.L.Unlock()
 	c.close()
+	return nil
+}
+
+// CloseWrite ends what this end sends, and lets it go on reading.
+func (c *conn) CloseWrite() error {
+	c.wake.L.Lock()
+	defer c.wake.L.Unlock()
+	if !c.closed && !c.shut && !c.lost {
+		c.send(nil)
+	}
+	c.shut = true
 	return nil
 }
 

@@ -1,0 +1,11 @@
+# The guide's nginx and Traefik cut what a link allows
+
+**Found by** an independent test of clients and proxies.
+
+**How it showed.** nginx cut Python's HTTP/2 streams at every 1,000th request, and readers that paused for a minute. Traefik cut uploads at a minute.
+
+**Cause.** The examples left those limits at their defaults.
+
+**Fix.** The examples raise them. So they do nginx's limits on one header and on streams, and both proxies now pass a half-closed connection on.
+
+**Test.** `TestNoExampleIsStricterThanALink`.
