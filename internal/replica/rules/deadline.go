@@ -40,7 +40,7 @@ import (
 //     stops once half a further window has gone by, and the epoch is overdue.
 //  6. While a replica has no room for an epoch's openings, all three times keep moving. So they do while a tap holds one
 //     that the replica may not record until an office or a checker holds its pledge.
-//  7. Due and overdue also keep moving while the vaults are in time with an earlier epoch whose larger draw is due later.
+//  7. Due and overdue also keep moving while an earlier epoch lacks openings, and its own window since its draw is not over.
 //
 // For example, take a window of 100 s and an Overdue of 180 s. An epoch with four challenges is drawn
 // at 0 s, so it is due at 100 s and overdue at 280 s.
@@ -117,11 +117,10 @@ func (s State) NoteQueued() (change kv.Txn) {
 		if s.Unrevealed(epoch) == 0 {
 			continue
 		}
-		ends := s.timeOf(drawTimes.at(epoch)) + s.window(epoch)
-		if max(ends, s.Now()) < latest {
+		if s.Now() < latest {
 			change.Put = append(change.Put, s.stamp(queuedTimes.at(epoch)))
 		}
-		latest = max(latest, ends)
+		latest = max(latest, s.timeOf(drawTimes.at(epoch))+s.window(epoch))
 	}
 	return change
 }

@@ -236,6 +236,6 @@ var (
 	drawTimes    = byEpoch(times.name+"drawn/", timestamp)   // when the draw came
 	openingTimes = byEpoch(times.name+"opening/", timestamp) // when an opening of this epoch or an earlier one last came
 	noRoomTimes  = byEpoch(times.name+"full/", timestamp)    // when there was last no room for the epoch's openings
-	queuedTimes  = byEpoch(times.name+"queued/", timestamp)  // when the epoch last waited behind a larger draw
+	queuedTimes  = byEpoch(times.name+"queued/", timestamp)  // when the epoch last waited behind an earlier one
 	verdictTimes = byEpoch(times.name+"verdict/", timestamp) // when the last challenge got its verdict
 )
