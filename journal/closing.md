@@ -18,6 +18,8 @@ The kernel says what its peer has acknowledged. That is enough for a direct clie
 | Shut each idle connection when the drain begins | On paper: each is a closing that a request can cross, under full load |
 | **Wait for a sign, or for a time that fits the size** | Chosen. Idle connections are shut only at the moment when the tap would otherwise have exited |
 
+Outside a drain only a socket is at stake, so an HTTP/2 client gets the hour that any paused reader does.
+
 The signs are the client's closing, its next request in HTTP/1.1, and the answer to a ping in HTTP/2. A new stream is no sign there, since a download may still be going on beside it. A ping goes with a response after each MiB, so that an idle client has little unconfirmed.
 
 ## What it cost
@@ -39,5 +41,5 @@ A drain can now wait for an idle client that had a large answer and gives no sig
 
 - Behind a balancer, a client that takes longer than that over what the balancer holds still loses it in a restart. So may one that has pipelined, since its next request is taken for a sign.
 - In HTTP/1.1, a request that crosses the closing of an idle connection gets no response. The protocol has no word for "not taken". The tap must either close first, which can be crossed, or answer first, which [Java takes for its next response](bugs/stale-refusal-on-an-idle-connection.md), or wait and refuse, which fails a request that another tap would have served. A 307 to the same URL would do for most libraries, but not for Java's or for curl.
-- A drain's GOAWAY still costs undici 6 and 7 their HTTP/2 streams. Their settings do not tell them from a proxy's, which cannot send a request again that was put off.
+- A drain's GOAWAY still costs undici 6 and 7 their HTTP/2 streams. Both real libraries show it, once their cipher suites are changed so that they are offered HTTP/2. Holding the frame back until they are idle would save those streams, but [cost undici 8 its requests](balancers.md#nodes-client), and that has the settings of 7. So it was not built. httpx's new requests still wait in a drain's second half, [for the old reason](bugs/proxy-taken-for-python.md).
 - h2spec passes 138 of 145 cases, as before. [Six of the seven are explained](http2.md). The last sends a wrong preface in the clear, and gets HTTP/1.1's 400, since that port speaks both.

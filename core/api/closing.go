@@ -57,8 +57,11 @@ func (c *conn) linger() {
 
 // noteDiscarded gives an unwanted body as much time as any other, since many clients read nothing until they have sent it all.
 func (c *conn) noteDiscarded(n int) {
-	c.discarded += n
-	if due := c.server.uploadDeadline(c.active, c.discarded); n > 0 && due.After(c.deadline) {
+	if n == 0 {
+		return
+	}
+	c.discarded, c.moved = c.discarded+n, c.w.now
+	if due := c.server.uploadDeadline(c.active, c.discarded); due.After(c.deadline) {
 		c.deadline = due
 		c.expireBy(due)
 	}
@@ -88,9 +91,12 @@ func (c *conn) delivering(count int64) bool {
 		return s.mayWait(c.moved, c.moved)
 	}
 	held, patience := min(count-c.confirmed, mostHeld), downloadPause
-	if !s.hurried.Load() {
+	switch {
+	case c.http2 != nil && !s.draining.Load() && s.mayWait(c.moved, c.moved): // A paused client will make room, and so cause a reset.
+		patience = longestWait
+	case !s.hurried.Load():
 		patience += time.Duration(held) * time.Second / leastDownloadRate
-	} else if c.http2 == nil { // Nothing watches this process, and the client sends nothing that would cause a reset.
+	case c.http2 == nil: // Nothing watches this process, and the client sends nothing that would cause a reset.
 		return false
 	}
 	return c.socket.nearby && held >= leastHeld && c.w.now.Sub(c.moved) < patience

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -106,6 +108,25 @@ func TestADrainWaitsForAnAnswerThatABalancerMayHold(t *testing.T) {
 	}
 }
 
+// The client will make room in its window, and that would reset a closed socket, with all that a balancer holds.
+func TestAnHTTP2ClientMayPauseForLongOverAnAnswerThatABalancerHolds(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		registry := new(monitor.Metrics)
+		dial, calls, _ := onFakeClock(t.Context(), t, api.Options{Metrics: registry})
+		conn := dial(http2.ClientPreface)
+		c := greet(t, conn, conn, window(1<<20))
+		c.WriteWindowUpdate(0, 1<<20)
+		c.post(1, unstreamed)
+		answerWith(await(t, calls), 500_000)
+		for _, open := range []float64{1, 0} {
+			time.Sleep(50 * time.Minute)
+			if got := metric(t, registry, "tapseal_http_connections"); got != open {
+				t.Errorf("%v connections are open, want %v", got, open)
+			}
+		}
+	})
+}
+
 func TestARefusedBodyIsDiscardedForAsLongAsItComesWell(t *testing.T) {
 	for name, request := range map[string]string{
 		"if the connection closes": head(100 << 20),
@@ -177,6 +198,26 @@ func TestPythonsClientLeavesAFailingServerThoughItHasAStreamOpen(t *testing.T) {
 				c.t.Fatalf("got %v and %v; want word to send stream 3 again", frame, err)
 			}
 		}
+	})
+}
+
+func TestADrainSendsUndiciNoGoAwayWhileItHasAStream(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		dial, calls, _ := onFakeClock(ctx, t, api.Options{Drain: time.Minute, Linger: time.Second})
+		conn := dial(http2.ClientPreface)
+		undici := greet(t, conn, conn, http2.Setting{ID: http2.SettingEnablePush}, window(256<<10))
+		undici.post(1, unstreamed)
+		call := await(t, calls)
+		stop()
+		time.Sleep(2 * time.Second)
+		answerWith(call, 1)
+		frame, err := undici.ReadFrame()
+		if _, away := frame.(*http2.GoAwayFrame); away {
+			err = errors.New("GOAWAY came first")
+		}
+		knownbug.Shows(t, err, "GOAWAY came first")
 	})
 }
 
