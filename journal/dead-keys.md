@@ -28,6 +28,8 @@ So there is one call, which returns signed withdrawals. Taps answer it from what
 
 Only taps' withdrawals go inward. A checker's would tell the operator which of its clients is about to fall silent.
 
+**A slip.** A vault first asked before it listened, and on its shared connections. Vaults that started together then missed each other's first inventories, and `status` said `ok` where data might have been gone. Repair guesses at such a loss only if the emptied vaults see each other refilling. A vault now listens first, and asks on connections of its own. By reading, the guess is still missed if one emptied vault ends its first round before another starts.
+
 **What is left.** If the only tap is stolen, and the command is run where there is no gateway's or vault's key, the site does not hear. The command says so, and prints what to run.
 
 ## A withdrawn replica
