@@ -67,7 +67,7 @@ var wordings = map[string]Wording{
 	falseCredit: {Violation, "%s claimed credit for work that it had not done",
 		"Answers and idle work earn credit for the accelerators' time, and some of that credit was picked at random and computed again. At least two of the three independent checkers got another result. The time may have gone to undeclared work, such as training. Outages and crashes do not cause this.",
 		"Open a case, to ask the operator what its accelerators were doing."},
-	"not-replayable": {Warning, "%s could not check some answers",
+	"not-replayable": {Warning, "%s could not check answers that were drawn",
 		"The checkers' engines kept failing on these requests, the inspection lost them, or they were recorded under a tap's key that the operator had withdrawn. That accuses nobody. " +
 			"But a false answer would look the same, so they count as bad, and the period is unconfirmed.",
 		"Ask the checkers why the replays failed. If it recurs, agree on larger engines for them, or on lower limits."},
