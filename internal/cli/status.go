@@ -54,6 +54,7 @@ func (c statusCmd) Run(ctx context.Context) error {
 		}
 	}
 	builds := health.Builds(ctx, outside, inside, answering)
+	lines = append(lines, health.OldRules(cmp.Or(outside, inside).Accord(), builds)...)
 	if !c.All && !c.JSON {
 		lines = slices.DeleteFunc(lines, func(l health.Line) bool {
 			return (l.State == health.OK || l.State == health.NotChecked) && l.Detail == ""

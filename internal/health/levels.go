@@ -104,3 +104,21 @@ func CheckCanFollow(ctx context.Context, outside, inside *node.Self, t wire.Term
 	}
 	return nil
 }
+
+// OldRules returns a line for each wrong answer that this release mends only once the level is raised, or the taps are upgraded.
+// They are no fault of a node, so their state is OK.
+func OldRules(a *wire.Accord, builds map[string]*build.Info) (lines []Line) {
+	if a.Own().Level < 2 {
+		lines = append(lines, Line{"level", OK,
+			"level 1 has known wrong answers: full disks or a busy site can look like training, a withdrawn tap key can still convict, " +
+				"and terms that cannot support a claim pass",
+			"upgrade every node, and raise the level: see docs/operate/upgrading.md"})
+	}
+	old := slices.DeleteFunc(a.Directory().StayingNames(wire.Tap), func(tap string) bool { return builds[tap] == nil || builds[tap].Levels.Has(2) })
+	if len(old) > 0 {
+		lines = append(lines, Line{"old-taps", OK,
+			"a tap of release 0.2.0 can blame the operator for its own delays, and shows it when a checker is away: " + strings.Join(old, ", "),
+			"upgrade those taps at the next visit"})
+	}
+	return lines
+}
