@@ -6,7 +6,6 @@ import (
 	"crypto/hpke"
 	"encoding/binary"
 	"errors"
-	"math/bits"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -242,11 +241,10 @@ func OpeningInfo(a *wire.Accord, epoch uint64) []byte {
 // sealOverhead is what HPKE adds to a message: an encapsulated key and a tag.
 const sealOverhead = 32 + 16
 
-// paddedOpening rounds the size of an encoded opening up to a multiple of 1 KiB, or of a sixteenth of the largest power
-// of two that it reaches if that is more. So a blob's size says little about its text, and wastes at most 6.25% or 1 KiB.
-func paddedOpening(size int) int {
-	step := max(1<<10, 1<<bits.Len(uint(size))>>5)
-	return (size + step - 1) / step * step
+// paddedOpening returns the size of an encoded opening with its zeros. The prompt and the rest are rounded up apart, so that a
+// blob's size says no more of the prompt than the tap's records do.
+func paddedOpening(prompt, rest int) int {
+	return int(wire.PowerOfTwo(uint64(max(prompt, wire.ShortPrompt))) + wire.PowerOfTwo(uint64(max(rest, 1<<10))))
 }
 
 // Encrypt encodes the opening as it is posted, pads it with zeros, and encrypts it with HPKE to the checkers' key for the epoch.
@@ -258,11 +256,11 @@ func (j *JointOpening) Encrypt(a *wire.Accord, epoch uint64) ([]byte, error) {
 	}
 	j = j.Posted(a)
 	// Growing the buffer as it filled would copy a large prompt several times.
-	room := make([]byte, 0, paddedOpening(len(j.Exchange.Prompt)+len(j.Answer.Text)+len(j.Answer.Metadata)+1024))
-	data, most := canon.Append(room, j.CodePosted), a.MaxOpening()-sealOverhead
+	prompt, most := len(j.Exchange.Prompt), a.MaxOpening()-sealOverhead
+	data := canon.Append(make([]byte, 0, min(paddedOpening(prompt, len(j.Answer.Text)+len(j.Answer.Metadata)+1024), most)), j.CodePosted)
 	if len(data) > most {
 		return nil, errors.New("the opening has too many prefixes for one blob")
 	}
-	data = append(data, make([]byte, min(paddedOpening(len(data)), most)-len(data))...)
+	data = append(data, make([]byte, min(paddedOpening(prompt, len(data)-prompt), most)-len(data))...)
 	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), OpeningInfo(a, epoch), data)
 }

@@ -147,7 +147,7 @@ func TestTheNonceDecidesTheOrderEvenly(t *testing.T) {
 
 func TestABlobsSizeIsPadded(t *testing.T) {
 	a := nodetest.New(t, nil).Accord
-	for _, c := range []struct{ shortest, longest, padded int }{{0, 500, 1 << 10}, {1 << 20, 1<<20 + 60_000, 17 << 16}} {
+	for _, c := range []struct{ shortest, longest, padded int }{{0, 16 << 10, 17 << 10}, {16<<10 + 1, 32 << 10, 33 << 10}, {1<<20 + 1, 2 << 20, 2<<20 + 1<<10}} {
 		for _, prompt := range []int{c.shortest, c.longest} {
 			o := exampleOpening()
 			o.Exchange.Prompt = make([]byte, prompt)
