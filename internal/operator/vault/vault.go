@@ -134,6 +134,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 		return nil, fmt.Errorf("the shards in %s: %w", Folder(self.Dir), err)
 	}
 	s := v.store
+	v.followLevel()
 	v.smallWrites, v.largeWrites = intake.New(s.Commit), intake.New(s.Commit)
 	v.smallWrites.Lingers, v.largeWrites.Lingers, v.largeWrites.Unhurried = true, true, true
 	v.repairState.Store(new(repair.State))
@@ -177,7 +178,9 @@ func (v *Vault) Serve(ctx context.Context) error {
 	repairer := newRepairer(v)
 	background.Go(func() { repairer.run(ctx) })
 	background.Go(func() { v.watchRest(ctx) })
-	background.Go(func() { cancel(v.maintain(ctx)) })
+	pruned := make(chan struct{}, 1)
+	background.Go(func() { cancel(v.maintain(ctx, pruned)) })
+	background.Go(func() { v.sift(ctx, pruned) })
 	background.Go(func() { v.scrub(ctx) })
 	background.Go(func() { v.reread(ctx) })
 
@@ -229,8 +232,8 @@ func (v *Vault) retiring() bool {
 }
 
 // maintain prunes, saves indexes and checks the free space, until ctx ends. It fails if the data folder is swapped, since
-// the store knows only the files that it found when it was opened.
-func (v *Vault) maintain(ctx context.Context) error {
+// the store knows only the files that it found when it was opened. It wakes pruned after each epoch.
+func (v *Vault) maintain(ctx context.Context, pruned chan struct{}) error {
 	var failing bool
 	for sleep.Beat(ctx, sleep.Tick) {
 		err := v.pinned.check()
@@ -242,6 +245,7 @@ func (v *Vault) maintain(ctx context.Context) error {
 			continue
 		}
 		v.pinned.claim.Mend()
+		v.followLevel()
 		epoch := v.watermarks.epoch.Load()
 		v.saver.save(&v.committed)
 		v.noticeRemovedMarker()
@@ -249,10 +253,10 @@ func (v *Vault) maintain(ctx context.Context) error {
 			v.noticeCovered()
 		}
 		all, err := v.prune(v.self.Accord().InForce(epoch+1).Policy.Epoch.Duration, v.saveSettled)
-		if all {
-			v.pruned.Store(epoch)
-		}
 		err = errors.Join(err, v.store.SaveIndexes())
+		if all && v.pruned.Swap(epoch) != epoch {
+			sleep.Wake(pruned)
+		}
 		if err != nil && !failing {
 			v.self.Log.Warn("cannot prune the store or save its indexes; retrying", "err", err)
 		}
@@ -260,6 +264,32 @@ func (v *Vault) maintain(ctx context.Context) error {
 		v.updateSpace()
 	}
 	return nil
+}
+
+// followLevel lets the store use the formats of the level in force.
+func (v *Vault) followLevel() {
+	if v.self.Level() >= 2 {
+		v.store.UseHeads()
+	}
+}
+
+// sift takes overdue text out of the files that stay, each time that an epoch has been pruned. It is gentle with the disk,
+// but fast enough to read and write the whole store in four epochs.
+func (v *Vault) sift(ctx context.Context, pruned chan struct{}) {
+	const leastRate = 32 << 20
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-pruned:
+		}
+		epoch := v.pruned.Load()
+		perSecond := float64(v.store.Stats().Bytes) / 2 / v.self.Accord().InForce(epoch+1).Policy.Epoch.Seconds()
+		limiter := rate.NewLimiter(rate.Limit(max(perSecond, leastRate)), store.ScrubStep)
+		if err := v.store.Sift(ctx, epoch, v.watermarks.oldest, v.left.Load().Free, limiter); err != nil {
+			v.self.Log.Warn("cannot erase some expired text; retrying in the next epoch", "err", err)
+		}
+	}
 }
 
 // scrub reads every file back at a limited rate, over and over, so that repair replaces damaged shards early.

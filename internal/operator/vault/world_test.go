@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
@@ -277,14 +280,15 @@ func (w *world) learn(v *simVault) {
 	head := wire.Head{Lane: simLane, Counters: wire.Counters{Oldest: w.settled}}
 	v.watermarks.advance(&wire.Seal{Epoch: w.epoch, Cut: []wire.Entry{{Head: head}}})
 	v.uninformed.Store(false)
-	before, files := v.disk, v.store.Stats().Files
+	before, files, bytes := v.disk, v.store.Stats().Files, v.store.Stats().Bytes
 	_, err := v.prune(simEpoch, func(swept uint64) {
 		if swept != v.noted {
 			v.noted, _ = swept, disk.WriteUnsynced(v.folder, settledFile, binary.AppendUvarint(nil, swept))
 		}
 	})
 	w.check(err)
-	if v.store.Stats().Files == files {
+	w.check(v.store.Sift(context.Background(), w.epoch, v.watermarks.oldest, 1<<30, rate.NewLimiter(rate.Inf, 0)))
+	if v.store.Stats().Bytes == bytes && v.store.Stats().Files == files {
 		return
 	}
 	w.scan(v)

@@ -10,7 +10,8 @@ import (
 
 // Carry durably copies one folder's files of shards into another, under new numbers. No store may be open on either. Shards say
 // themselves what they are part of, and storing one twice does no harm, so this may be interrupted or repeated.
-func Carry(from fs.FS, to disk.Disk) (files int, _ error) {
+func Carry(from fs.FS, to disk.Disk) (files int, err error) {
+	defer hideKeys(&err)
 	entries, err := fs.ReadDir(from, ".")
 	held, listErr := listFiles(to)
 	if err := errors.Join(err, listErr); err != nil {
@@ -25,7 +26,7 @@ func Carry(from fs.FS, to disk.Disk) (files int, _ error) {
 		if !ok {
 			continue
 		}
-		f := &file{stem: digitsOf(number) + strings.TrimLeft(stem, "0123456789")} // with the key of its mask
+		f := &file{stem: digitsOf(number) + strings.TrimLeft(stem, "0123456789")} // with any key
 		shards, err := fs.ReadFile(from, entry.Name())
 		free, total, spaceErr := to.Space()
 		if err := errors.Join(err, spaceErr, to.Remove(f.name(indexSuffix))); err != nil {

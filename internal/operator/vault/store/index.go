@@ -23,11 +23,16 @@ import (
 type index struct {
 	size       int64  // of the file, or of as much as could be read
 	shards     int    // end marks included
-	holes      int64  // damaged bytes that a scan found between shards, not counting a torn end
 	gap        *gap   // nil if the shards account for the whole file
 	finishedBy uint64 // as in [file]; only encode and decodeIndex use it
 	sections   map[sectionName]*section
 	saved      bool // the entries are on disk, and not in memory
+
+	// Only a scan sets these.
+	holes      int64 // damaged bytes between shards, not counting a torn end
+	leading    int   // the shards before the first hole
+	blank      bool  // the file has been written to, and has no shard
+	headSpoilt bool  // one block of its head is damaged
 }
 
 // A gap is the first place in a file where a scan found no shard, although there may be one. A crash can leave such a

@@ -26,10 +26,10 @@ func (s *Store) Inventory(from Position, visit func(*shard.Entry)) (next Positio
 		s.mu.Unlock()
 		return from, false, nil
 	}
-	if !same {
+	f := s.files[i]
+	if !same || f.sifted {
 		from.Offset = 0
 	}
-	f := s.files[i]
 	next = Position{f.number, uint32(f.size)}
 	more = !s.isActive(f)
 	if more {
@@ -60,6 +60,9 @@ func (s *Store) listSection(f *file, name sectionName, from uint32, visit func(*
 		return nil
 	}
 	entries, err := s.section(f, name)
+	if f.sifted { // perhaps just now
+		from = 0
+	}
 	var e shard.Entry
 	for _, h := range entries {
 		if h.Newest >= from && (h.Start >= below || shared && s.floor.keeps(births{h.Born, h.Born})) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,7 +13,7 @@ import (
 )
 
 // The names of a file of shards, of its index and of its tally are one stem with different suffixes. The stem is the
-// file's number, and then the key of its mask if it has one (see reuse.go), and then reusedMark if it was a spare.
+// file's number, and then at level 1 the key of its mask if it has one (see mask.go), and then reusedMark if it was a spare.
 const (
 	shardsSuffix = ".v2.shards" // a new shard.Version needs a new suffix, or an older release would take the files for damaged
 	v1Suffix     = ".shards"
@@ -22,6 +23,24 @@ const (
 
 	reusedMark = "-reused"
 )
+
+var keyInName = regexp.MustCompile(`(\d{12}-)[0-9a-f]{32}`)
+
+// withoutKeys returns a message with a * for the key in each file's name. A key in a log would outlast its file.
+func withoutKeys(message string) string { return keyInName.ReplaceAllString(message, "$1*") }
+
+// A keyless is an error whose message has no keys.
+type keyless struct{ error }
+
+func (e keyless) Error() string { return withoutKeys(e.error.Error()) }
+func (e keyless) Unwrap() error { return e.error }
+
+// hideKeys is for each error that leaves the package, and may be logged.
+func hideKeys(err *error) {
+	if *err != nil && keyInName.MatchString((*err).Error()) {
+		*err = keyless{*err}
+	}
+}
 
 func digitsOf(number uint64) string { return fmt.Sprintf("%012d", number) }
 

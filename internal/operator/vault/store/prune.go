@@ -32,6 +32,7 @@ func (s *Store) freeRate() int64 { return min(max(s.Stats().Bytes/2, 10<<20), 51
 // has removed all such files. For each lane, oldest gives the lowest exchange number that may still be drawn, or 0 if
 // it does not know.
 func (s *Store) Prune(oldest func(wire.LaneID) uint64) (all bool, err error) {
+	defer hideKeys(&err)
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
 	s.updateDropped(oldest)

@@ -19,7 +19,8 @@ import (
 // A fileEntry is an index entry together with the file that it describes.
 type fileEntry struct {
 	*vaultpb.IndexEntry
-	file *file
+	file  *file
+	index *index // that the file had then
 }
 
 // latestSegment returns the entries, from all files, of the last segment in a section that starts at or before block.
@@ -45,7 +46,7 @@ func (s *Store) latestSegment(name sectionName, block uint64) (found []fileEntry
 			if len(found) > 0 && h.Start > found[0].Start {
 				found = found[:0]
 			}
-			found = append(found, fileEntry{cloneEntry(h), f.file})
+			found = append(found, fileEntry{cloneEntry(h), f.file, f.index})
 		}
 		s.mu.Unlock()
 	}
@@ -129,14 +130,17 @@ func (r *sectionCache) add(sec *section, entries []*vaultpb.IndexEntry) {
 func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for _, block := range blocks {
-			entries, err := s.locate(stream, block)
-			if err != nil && !yield(nil, err) {
-				return
-			}
-			for _, h := range entries {
-				if !s.readShards(stream, h, yield) {
+			for again := true; again; {
+				entries, err := s.locate(stream, block)
+				if err != nil && !yield(nil, err) {
 					return
 				}
+				for _, h := range entries {
+					if !s.readShards(stream, h, yield) {
+						return
+					}
+				}
+				again = slices.ContainsFunc(entries, s.moved)
 			}
 		}
 	}
@@ -191,7 +195,7 @@ func (s *Store) locate(stream shard.Stream, block uint64) (found []fileEntry, er
 func (s *Store) readShards(stream shard.Stream, h fileEntry, yield func([]byte, error) bool) (more bool) {
 	intact := 0
 	defer func() {
-		if more && intact < len(h.Blocks) {
+		if more && intact < len(h.Blocks) && !s.moved(h) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			h.file.suspect = true

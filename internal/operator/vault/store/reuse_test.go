@@ -82,6 +82,11 @@ func wantNoOldShards(d disk.Disk) error {
 }
 
 func TestAFailureAtEveryWriteToReusedFilesLosesNothingAndRevivesNothing(t *testing.T) {
+	t.Run("keys in names", func(t *testing.T) { failEveryWrite(t, reusing) })
+	t.Run("heads", func(t *testing.T) { failEveryWrite(t, withHeads) })
+}
+
+func failEveryWrite(t *testing.T, reusing func(disk.Disk) (*Store, error)) {
 	synctest.Test(t, func(t *testing.T) {
 		reused := false
 		disktest.EveryWriteFailure(t, func(d *disktest.Disk, losePower func()) error {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -56,13 +57,18 @@ func (s *Store) markVerified(f *file) {
 }
 
 func (s *Store) scrub(ctx context.Context, f *file, limiter *rate.Limiter) (err error) {
+	defer hideKeys(&err)
 	s.mu.Lock()
 	size, shards, hasGap := f.size, f.index.shards, f.index.gap != nil
 	s.mu.Unlock()
 
 	if handle, err := s.openShards(f); err == nil {
-		shards -= leadingShards(rateLimitedReader{ctx, limiter, io.NewSectionReader(handle, 0, size)})
+		start := handle.mask.start()
+		shards -= leadingShards(rateLimitedReader{ctx, limiter, io.NewSectionReader(handle, start, max(size-start, 0))})
 		handle.Close()
+		if handle.mask.spoilt > 0 {
+			_ = s.mendHead(f, handle.mask) // Otherwise the next pass tries again.
+		}
 	}
 	var indexErr error
 	if hasGap { // Only the saved index tells Check that the gap is known.
@@ -84,6 +90,7 @@ func (s *Store) scrub(ctx context.Context, f *file, limiter *rate.Limiter) (err 
 // served, and Scrub may take many minutes to reach it.
 // It also scans the files in which a read has missed a shard, and those that the folder no longer lists.
 func (s *Store) Reread() (err error) {
+	defer hideKeys(&err)
 	s.suspectUnlisted()
 	for _, f := range s.selectFiles(func(f *file) bool { return f.suspect }) {
 		scanErr := s.rescan(f)
@@ -148,8 +155,9 @@ func leadingShards(r io.Reader) (n int) {
 	*buffer = slices.Grow((*buffer)[:0], ScrubStep)
 	shards.Buffer(*buffer, shard.MaxSize)
 	shards.Split(func(b []byte, _ bool) (int, []byte, error) {
-		if _, size, err := file.Parse(b); err == nil {
-			return size, b[:size], nil
+		rest := bytes.TrimPrefix(b, syncMark)
+		if _, size, err := file.Parse(rest); err == nil {
+			return len(b) - len(rest) + size, rest[:size], nil
 		}
 		return 0, nil, nil // perhaps the rest of it is yet to be read
 	})
@@ -197,8 +205,8 @@ type Report struct {
 
 // Check reads every shard in a store's folder, and changes nothing. It may run beside a vault. In a file that has no
 // index yet, it does not report an incomplete last write, since a crash may leave that.
-func Check(dir string) (Report, error) {
-	var r Report
+func Check(dir string) (r Report, err error) {
+	defer hideKeys(&err)
 	d := disk.Folder(dir)
 	files, err := listFiles(d)
 	if err != nil {
@@ -231,17 +239,27 @@ func Check(dir string) (Report, error) {
 		} else if err != nil {
 			return r, err
 		}
+		if indexErr == nil && saved.size != int64(len(b)) { // A running vault may have sifted it meanwhile.
+			if again, err := readIndex(d, f); err != nil || again.size != saved.size {
+				continue
+			}
+		}
 		found := f.scan(b)
 		r.Files, r.Shards, r.Bytes = r.Files+1, r.Shards+found.shards, r.Bytes+int64(len(b))
 		if indexErr == nil && found.shards < saved.shards {
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d of %d shards are damaged or gone", path, saved.shards-found.shards, saved.shards))
-		} else if found.shards < tally {
-			r.Damage = append(r.Damage, fmt.Sprintf("%s: at least %d shards are damaged or gone", path, tally-found.shards))
+		} else if found.leading < tally {
+			r.Damage = append(r.Damage, fmt.Sprintf("%s: at least %d shards are damaged or gone", path, max(tally-found.shards, 1)))
 		} else if indexErr != nil && found.holes > 0 {
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d bytes between its shards are damaged", path, found.holes))
 		} else if errors.Is(indexErr, errBadIndex) && found.gap != nil { // Only a finished file has an index, so this is no torn write.
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: its index is damaged, and it has no shard at byte %d", path, found.gap.offset))
+		} else if found.headSpoilt {
+			r.Damage = append(r.Damage, path+": one of the two copies of its key is damaged")
 		}
+	}
+	for i, line := range r.Damage {
+		r.Damage[i] = withoutKeys(line)
 	}
 	return r, nil
 }

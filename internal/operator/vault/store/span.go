@@ -16,6 +16,7 @@ import (
 type span struct {
 	first, last uint64 // the first blocks of the stream's first and last segments in the file
 	limit       uint64 // of the last segment
+	leastLimit  uint64 // of any
 	// The first and last of the stream's end marks in the file. An end mark closes a segment and gives its exact
 	// limit, while the limit in an ordinary shard is a generous guess. The first mark often belongs to a segment that
 	// began in earlier files, and lets those files be pruned sooner.
@@ -65,7 +66,7 @@ func (m spans) add(stream shard.Stream, h *vaultpb.IndexEntry) {
 	s, ok := m[stream]
 	switch {
 	case !ok:
-		s = span{first: h.Start, last: h.Start, limit: h.Limit, firstBorn: h.Born}
+		s = span{first: h.Start, last: h.Start, limit: h.Limit, leastLimit: h.Limit, firstBorn: h.Born}
 	case h.Start > s.last:
 		s.last, s.limit = h.Start, h.Limit
 	case h.Start == s.last:
@@ -80,6 +81,7 @@ func (m spans) add(stream shard.Stream, h *vaultpb.IndexEntry) {
 		}
 	}
 	s.first, s.firstBorn, s.born = min(s.first, h.Start), min(s.firstBorn, h.Born), max(s.born, h.Born)
+	s.leastLimit = min(s.leastLimit, h.Limit)
 	if h.Needs > 0 {
 		s.needs = withNeed(s.needs, need{h.Needs, h.Limit})
 	}

@@ -3,11 +3,11 @@
 // There are two series of files: one for large requests, and one for all else. In each,
 // shards from all gateways are appended to one active file, with group commit. The fsync is the commit
 // point: before it a shard may or may not survive a crash, and after it the shard is acknowledged and readable.
-// When the active file is large enough it is finished, and never changes again. It is deleted whole once
+// When the active file is large enough it is finished, and takes no more. It is deleted whole once
 // all of its segments have expired, which means that none of their exchanges can be drawn any more. A busy store
-// writes over it instead (see reuse.go).
+// writes over it instead (see reuse.go). A file in which only some have expired is soon copied without them (see sift.go).
 //
-// A file holds nothing but shards, and each shard has its own checksum. So a scan finds whatever is intact in
+// A file holds little but shards, and each shard has its own checksum. So a scan finds whatever is intact in
 // a torn or damaged file, except tiny shards whose compressed header refers to a damaged one (see
 // [shard.HeaderCompressor]). The index beside each finished file is only a cache of that scan. Once an index is
 // saved, memory holds a few numbers for each stream and each thousand blocks, and nothing for a single segment.
@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
@@ -37,6 +38,7 @@ type Store struct {
 	appenders [seriesCount]*appender
 	// leastReused is the constant, except in tests.
 	leastReused int64
+	heads       atomic.Bool // see UseHeads
 
 	// maintenance is held while files are scanned, indexed or deleted. Appends never wait for it.
 	maintenance sleep.Mutex
@@ -82,8 +84,9 @@ func (s *Store) isActive(f *file) bool { return f == s.active[seriesOf(f.number)
 type file struct {
 	number uint64
 	stem   string // of its names, or "" if that is just the number
-	mask   mask
-	reused bool // it was a spare, so noise follows its shards until it is finished
+	mask   mask   // if its name has the key; see maskIn for all files
+	plain  bool   // this process created it without a mask
+	reused bool   // it was a spare, so noise follows its shards until it is finished
 	size   int64
 	// spans say when the file expires (see span.go). They never shrink, so a read that returns too little cannot make
 	// the file look expired. They are nil until the file or its index has been read in full.
@@ -110,11 +113,16 @@ type file struct {
 	trimmed bool
 	// condemned means that Prune has begun to remove the file.
 	condemned bool
+	// partlyExpired is the epoch in which [Store.Sift] first saw that some of it may have expired, or 0. sifted means that
+	// its shards may have moved since the store was opened, and sifting that they are moving. mu alone guards these.
+	partlyExpired   uint64
+	sifted, sifting bool
 }
 
 // Open opens the store in a folder, which may be missing, old or damaged. Appends go
 // to a new file, never after a tail that a crash may have torn.
-func Open(d disk.Disk) (*Store, error) {
+func Open(d disk.Disk) (_ *Store, err error) {
+	defer hideKeys(&err)
 	if err := d.Mkdir(); err != nil {
 		return nil, err
 	}
@@ -144,7 +152,7 @@ func Open(d disk.Disk) (*Store, error) {
 // file may get its number.
 func (s *Store) dropOrphanIndexes(names []string) {
 	for _, name := range names {
-		if strings.HasSuffix(name, tallySuffix) || strings.HasSuffix(name, indexSuffix+disk.Draft) { // No file is active now.
+		if strings.HasSuffix(name, tallySuffix) || strings.HasSuffix(name, disk.Draft) { // No file is active now.
 			_ = s.disk.Remove(name)
 		}
 		stem, isIndex := strings.CutSuffix(name, indexSuffix)
@@ -176,7 +184,7 @@ func (s *Store) adopt(f *file) error {
 		return fmt.Errorf("%w; if the disk has lost this file for good, move it away, and repair will replace it", err)
 	}
 	fewerThanIndexed := x.shards < saved.shards
-	holesWithoutIndex := saved.shards == 0 && (x.holes > 0 || x.shards == 0 && x.size > 0 && !f.reused)
+	holesWithoutIndex := saved.shards == 0 && (x.holes > 0 || x.blank && !f.reused || x.leading < readTally(s.disk, f))
 	if err != nil || fewerThanIndexed || holesWithoutIndex {
 		s.losses++
 	}
@@ -304,7 +312,8 @@ func (s *Store) removeIndex(f *file) error { return s.disk.Remove(f.name(indexSu
 
 // SaveIndexes writes the indexes of newly finished files, so that their entries can leave memory.
 // Most indexes are not synced. One that a crash tears fails its checksum, and the file is scanned instead.
-func (s *Store) SaveIndexes() error {
+func (s *Store) SaveIndexes() (err error) {
+	defer hideKeys(&err)
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
 	s.saveTallies()

@@ -7,7 +7,8 @@ import (
 )
 
 // An active file has no index, so after a crash nothing would show that it has lost shards. Beside each there is
-// therefore a tally, which says how many shards it had a moment ago. Only [Check] reads it. It is not synced, since an
+// therefore a tally, which says how many shards it had a moment ago. A hole before the last of those is damage, and no torn
+// write. It is not synced, since an
 // old or torn tally only claims less.
 
 // saveTallies writes the tallies of the active files that have grown. The caller holds maintenance.
