@@ -116,7 +116,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [frame-in-the-tap](frame-in-the-tap.md) | Why does a paced frame take 11 ms in a tap? | Hashing on one thread, cache misses, and several packets to each connection. Spacing writes was not kept |
 | [pieces](pieces.md) | What do a token and a prompt cost, and why do paced streams have gaps? | Mostly cache misses, so compression keeps no table; threads wait for a processor |
 | [retaining-a-frame](retaining-a-frame.md) | Why does retaining take three times a round trip? | Two slow vaults in one stripe, and cache misses; so gateways prefer quick vaults, and tokens gather in a table |
-| [reused-files](reused-files.md) | How can a vault write over old files, when their shards are valid and their time is up? | Mask each file with a key that only its name has |
+| [reused-files](reused-files.md) | How can a vault write over old files, when their shards are valid and their time is up? | Mask each file with a key that only its name has. **From level 2 the key is [in the file](sifting.md#keys-in-the-files)** |
+| [sifting](sifting.md) | How does text go on time when its file also has text of a later term? | The file is copied without it, an epoch later |
 | [silent-vaults](silent-vaults.md) | How soon can a gateway give up on a rack, without false alarms? | After 40 ms, if that is unusual for the rack, and the other vaults are steady |
 | [shared-syncs](shared-syncs.md) | Why did two gateways cost a vault two syncs in each round? | It began at the first message. It now waits briefly for those that usually come |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |

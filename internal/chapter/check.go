@@ -28,6 +28,24 @@ func (f File) Check() (records int, problems []error) {
 	return records, problems
 }
 
+// Unlisted is for a file whose records are put in order. It returns what follows those that are listed before the first
+// empty slot. A crash in [File.Put] can leave one record there, and any more have lost their slots.
+func (f File) Unlisted() []byte {
+	data, _ := disk.ReadFile(f.Disk, f.Name) // Check reports any error.
+	end := f.slotAt(f.Last + 1)
+	for epoch := f.First; epoch <= f.Last && end < int64(len(data)); epoch++ {
+		if [slotBytes]byte(data[f.slotAt(epoch):]) == [slotBytes]byte{} {
+			return data[end:]
+		}
+		s, sound := f.decode(epoch, data[f.slotAt(epoch):])
+		if !sound {
+			break
+		}
+		end = max(end, s.offset+int64(s.size))
+	}
+	return nil
+}
+
 // CheckParity returns an error if the file has parity, and that is damaged.
 func (f File) CheckParity() error {
 	if _, err := f.Disk.Size(f.Name + ParitySuffix); disk.Classify(err) == disk.Absent {

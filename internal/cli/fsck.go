@@ -176,12 +176,18 @@ func texts(errs ...error) []string {
 }
 
 // checkUnsealed checks a tap's copy of its records. That is written over zeros, so the first entry that cannot be read has
-// a sector of zeros if it is only the end, or a write that a power cut has torn.
+// a sector of zeros if it is only the end, or a write that a power cut has torn. Nothing is torn if the tap left its mark.
 func checkUnsealed(data []byte) error {
 	const sector, header = 512, 8
 	var at int64
 	for _, length := range lanewriter.Entries(data) {
 		at += length
+	}
+	if before, stopped := bytes.CutSuffix(bytes.TrimRight(data, "\x00"), []byte(lanewriter.StopMark)); stopped {
+		if lost := int64(len(before)) - lanewriter.StopGap - at; lost > 0 {
+			return fmt.Errorf("its last %d bytes cannot be read", lost)
+		}
+		return nil
 	}
 	size, end := int64(len(data)), at+header
 	if end <= size {

@@ -13,8 +13,10 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/internal/chapter"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -45,6 +47,21 @@ func TestFsckJudgesTheFoldersOfOtherRoles(t *testing.T) {
 	want(6, os.WriteFile(opening, []byte("blot"), 0o600))
 }
 
+func TestFsckFindsAZeroedSectorInALogOfRoots(t *testing.T) {
+	a, dir := nodetest.New(t, nil).Accord, t.TempDir()
+	leaves := chapter.Of(disk.Folder(filepath.Join(dir, "log")), a.Domain("log-leaves"), "leaves", chapter.Epochs, 1)
+	for epoch := uint64(1); epoch <= 5; epoch++ {
+		if err := leaves.Put(epoch, []byte("root")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, before := epochlog.Check(dir, a)
+	err := leaves.Disk.Write(leaves.Name, 0, make([]byte, 512))
+	if _, after := epochlog.Check(dir, a); err != nil || len(before) != 0 || len(after) != 1 {
+		t.Errorf("it found %v, and then %v: %v", before, after, err)
+	}
+}
+
 func TestFsckTellsATapsTornWriteFromDamage(t *testing.T) {
 	body := append([]byte{0, 0, 0, 0, 0, 0, 0, 8, 0}, bytes.Repeat([]byte{1}, 2048)...) // no start, no head, and records
 	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(body))), crc32.ChecksumIEEE(body))
@@ -58,6 +75,13 @@ func TestFsckTellsATapsTornWriteFromDamage(t *testing.T) {
 		clear(torn[at : at+512-at%512])
 		if err := checkUnsealed(torn); err != nil {
 			t.Errorf("with the sector at %d unwritten: %v", at, err)
+		}
+		sound := file()
+		for _, stopped := range [][]byte{torn, sound} {
+			copy(stopped[2*len(entry)+lanewriter.StopGap:], lanewriter.StopMark)
+		}
+		if checkUnsealed(torn) == nil || checkUnsealed(sound) != nil {
+			t.Errorf("after a clean stop, zeros at %d give %v, and none %v", at, checkUnsealed(torn), checkUnsealed(sound))
 		}
 	}
 	for at := range len(entry) {

@@ -244,6 +244,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Damaged or unsynced files
 
+- [`fsck` took damage for a torn write](fsck-takes-damage-for-a-torn-write.md)
 - [A backup of a chapter was ignored after one late report](backup-of-a-chapter-ignored.md)
 - [A bad sector kept a replica from starting until somebody emptied its folder](bad-sector-needs-a-person.md)
 - [Bundles were moved before the note of where they went was durable](blobs-go-before-the-note.md)
@@ -598,6 +599,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Retaining and pruning text
 
+- [Text stayed for as long as the newest in its file](text-outlives-its-term.md)
+- [A short fault of the disk stranded all spare files](disk-fault-strands-spares.md)
 - [Refusing a large prompt held up a gateway's frames](refusal-hashes-a-large-prompt.md)
 - [Losing audited data stopped all service for the whole hold](audited-loss-stopped-service-for-the-hold.md)
 - [A stranger with no key filled the vaults, and stopped every link](stranger-fills-the-vaults.md)
@@ -633,6 +636,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Leaks of users' data
 
+- [A replica could read each sampled prompt's size](replica-reads-a-prompts-size.md)
+- [Files' keys were in their names, and so in logs](keys-in-names-and-logs.md)
 - [A release schedule did not slow signals in frames](a-schedule-does-not-slow-frames.md)
 - [A customer could read another's prompt from an engine's cache](cache-shows-anothers-prompt.md)
 - [Counters showed where an answer's padding began](counters-show-where-padding-begins.md)

@@ -56,3 +56,24 @@ func TestTheFileHasEveryUnsealedRecordAndStaysSmall(t *testing.T) {
 		}
 	})
 }
+
+func TestATapThatStopsMarksTheEndOfItsRecordsAndStillReadsThem(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		self := nodetest.New(t, nil).Self("tap-0")
+		claim := wire.LaneClaim{Lane: wire.LaneID{Tap: self.Name, Number: 1}}
+		self.Sign(&claim)
+		ctx, stop := context.WithCancel(t.Context())
+		u := LoadUnsealed(self)
+		u.Begin(claim, 0)
+		u.add(claim.Lane, []byte("head"), make([]byte, wire.RecordSize))
+		stop()
+		u.Run(ctx)
+		data, err := self.Machine.ReadFile(u.path())
+		if err != nil || !bytes.HasPrefix(data[min(int(u.end.End)+StopGap, len(data)):], []byte(StopMark)) {
+			t.Error("it left no mark:", err)
+		}
+		if lanes := LoadUnsealed(self).Kept(quorum.LaneSize{}, nil); len(lanes) != 1 || lanes[0].Size != 1 {
+			t.Error("after a restart it has", lanes)
+		}
+	})
+}

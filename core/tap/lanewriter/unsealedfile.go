@@ -138,10 +138,20 @@ func (u *Unsealed) Run(ctx context.Context) {
 		})
 	}
 	workers.Wait()
-	if u.file != nil {
-		u.file.Close()
+	if u.file == nil {
+		return
 	}
+	u.mu.Lock()
+	whole := !u.stale && !u.failing
+	u.mu.Unlock()
+	if whole && u.file.Sync() == nil {
+		_, _ = u.file.WriteAt([]byte(StopMark), u.end.End+StopGap)
+	}
+	u.file.Close()
 }
+
+// A tap that stops with all its entries synced writes StopMark, StopGap bytes after them. It shows "tapseal fsck" that no write was torn.
+const StopMark, StopGap = "the tap has stopped\n", 1024
 
 // beginSave reports false if another goroutine is saving.
 func (u *Unsealed) beginSave() bool {

@@ -1,11 +1,14 @@
 package epochlog
 
 import (
+	"fmt"
 	"path/filepath"
 	"strconv"
 	"strings"
 
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -20,6 +23,9 @@ func Check(dataDir string, a *wire.Accord) (count int, problems []error) {
 		first, err := strconv.ParseUint(strings.TrimSuffix(name, ".leaves"), 10, 64)
 		if err == nil {
 			n, damage := s.file(first).Check()
+			if rest := s.file(first).Unlisted(); len(damage) == 0 && len(rest) > 0 && canon.Decode(rest, codeLeaf(new(evidence.Summary))) != nil {
+				damage = append(damage, fmt.Errorf("%s no longer lists some of its roots", name))
+			}
 			count, problems = count+n, append(problems, damage...)
 		}
 	}
