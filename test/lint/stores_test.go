@@ -52,6 +52,9 @@ var mayDestroy = map[string]string{
 	"store.removeTally":       "only fsck reads a tally",
 	"store.dropOrphanIndexes": "an index is of no use without its file, and only fsck reads a tally",
 	"store.create":            "the new file is still empty, or a spare",
+	"store.abandon":           "the new file is still empty, or a spare",
+	"store.sift":              "a draft is only a copy",
+	"store.replaceSifted":     "the draft has every shard that the file's index lists, but for those that have expired",
 	"store.finish":            "the tail holds only zeros, noise, or a write that was never acknowledged",
 }
 

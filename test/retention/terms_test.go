@@ -38,7 +38,8 @@ func TestARefilledVaultKeepsOldTextNoLongerThanTheOthers(t *testing.T) {
 		for has("vault-0") {
 			time.Sleep(time.Second)
 		}
-		if awaitEpochs(t, c, 3); has("vault-1") {
+		awaitEpochs(t, c, 3)
+		if has("vault-1") {
 			t.Error("the refilled vault still has it")
 		}
 		stop()

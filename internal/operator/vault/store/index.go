@@ -33,6 +33,7 @@ type index struct {
 	leading    int   // the shards before the first hole
 	blank      bool  // the file has been written to, and has no shard
 	headSpoilt bool  // one block of its head is damaged
+	mask       mask  // only if so
 }
 
 // A gap is the first place in a file where a scan found no shard, although there may be one. A crash can leave such a

@@ -113,7 +113,8 @@ func Unmask(name string, content []byte) []byte {
 		return content
 	}
 	m := f.maskIn(bytes.NewReader(content))
-	if m.apply(content, 0); m.head == nil {
+	m.apply(content, 0)
+	if m.head == nil {
 		return content
 	}
 	return bytes.ReplaceAll(content[min(headSize, len(content)):], syncMark, nil)

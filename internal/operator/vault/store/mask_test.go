@@ -155,8 +155,11 @@ func TestOneDamagedCopyOfAKeyLosesNothingAndIsMended(t *testing.T) {
 		dir := t.TempDir()
 		s, err := withHeads(disk.Folder(dir))
 		must(t, err)
-		put(t, s, 0, 3, 700)
+		must(t, s.Put(sample(0, 700)), s.Put(sample(1, 50_000), sample(2, 700)))
 		s.Close()
+		if offset > 0 { // as after a crash
+			must(t, s.removeIndex(s.files[0]))
+		}
 		damage(t, s.path(s.files[0], shardsSuffix), offset)
 		if r, err := Check(dir); err != nil || len(r.Damage) != 1 {
 			t.Errorf("%+v, %v", r, err)

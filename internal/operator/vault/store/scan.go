@@ -82,7 +82,9 @@ func (f *file) scanEach(b []byte, visit func(*shard.Shard)) *index {
 			x.holes += hole[1] - hole[0]
 		}
 	}
-	x.headSpoilt = m.spoilt > 0 && synced > m.start()
+	if m.spoilt > 0 && synced > m.start() { // The first write may have been torn.
+		x.headSpoilt, x.mask = true, m
+	}
 	x.blank = x.shards == 0 && length > m.start()
 	if tail := length - x.size; tail > tornEnd && !f.reused || f.reused && m.block == nil { // A spare's head is synced.
 		x.holes += tail

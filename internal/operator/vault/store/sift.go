@@ -33,14 +33,14 @@ func (s *Store) Sift(ctx context.Context, epoch uint64, oldest func(wire.LaneID)
 		if f.partlyExpired == 0 && s.mayHaveExpiredText(f, oldest) {
 			f.partlyExpired = epoch
 		}
-		return f.partlyExpired != 0 && f.partlyExpired < epoch
+		return f.partlyExpired != 0 && f.partlyExpired < epoch && s.siftable(f)
 	}
 	for _, f := range s.selectFiles(overdue) {
 		if ctx.Err() != nil {
 			break
 		}
 		if failed := s.sift(ctx, f, oldest, room, limiter); failed != nil {
-			err = errors.Join(failed, s.disk.Remove(siftDraft))
+			err = failed
 			continue
 		}
 		s.mu.Lock()
@@ -111,7 +111,7 @@ func (s *Store) expiredIn(x *index, oldest func(wire.LaneID) uint64) expiredText
 	return text
 }
 
-// sift rewrites one file, if it has expired text and is just as its index says. After an error a draft may be left.
+// sift rewrites one file, if it has expired text and is just as its index says.
 func (s *Store) sift(ctx context.Context, f *file, oldest func(wire.LaneID) uint64, room int64, limiter *rate.Limiter) error {
 	s.mu.Lock()
 	was, siftable := f.index, s.siftable(f)
@@ -143,10 +143,11 @@ func (s *Store) sift(ctx context.Context, f *file, oldest func(wire.LaneID) uint
 	} else if x.size > room {
 		return errNoRoomToSift
 	}
-	if err := s.writeDraft(ctx, content, limiter); err != nil || ctx.Err() != nil {
-		return errors.Join(err, s.disk.Remove(siftDraft))
+	err = s.writeDraft(ctx, content, limiter)
+	if err == nil && ctx.Err() == nil {
+		err = s.replaceSifted(f, was, x, text)
 	}
-	return errors.Join(s.replace(f, was, x, text), s.disk.Remove(siftDraft))
+	return errors.Join(err, s.disk.Remove(siftDraft))
 }
 
 // without returns a file's content and index without some text, and how many shards it had. It changes the old content.
@@ -187,9 +188,9 @@ func (s *Store) writeDraft(ctx context.Context, content []byte, limiter *rate.Li
 	return errors.Join(err, draft.Close())
 }
 
-// replace puts the draft, whose index is x, in a file's place, unless the file has changed or the text is needed again.
+// replaceSifted puts the draft, whose index is x, in a file's place, unless the file has changed or the text is needed again.
 // The old content is not freed in steps, as a pruned file is, since a backup may be reading it.
-func (s *Store) replace(f *file, was, x *index, text expiredText) error {
+func (s *Store) replaceSifted(f *file, was, x *index, text expiredText) error {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
 	s.mu.Lock()

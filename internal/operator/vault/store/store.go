@@ -183,6 +183,9 @@ func (s *Store) adopt(f *file) error {
 	if disk.Classify(err) == disk.Unknown {
 		return fmt.Errorf("%w; if the disk has lost this file for good, move it away, and repair will replace it", err)
 	}
+	if x.headSpoilt {
+		_ = s.mendHead(f, x.mask) // Otherwise Scrub tries again.
+	}
 	fewerThanIndexed := x.shards < saved.shards
 	holesWithoutIndex := saved.shards == 0 && (x.holes > 0 || x.blank && !f.reused || x.leading < readTally(s.disk, f))
 	if err != nil || fewerThanIndexed || holesWithoutIndex {
