@@ -322,7 +322,7 @@ func TestAVaultOnDamagedFilesIsReadyOnlyOnceItHasRebuiltThem(t *testing.T) {
 				newest = max(newest, name)
 			}
 		}
-		c.Disk(vault(0)).Flip(newest, 8*5_000)
+		c.Disk(vault(0)).Flip(newest, 8*9_000) // in a shard, after the head
 		c.Restart(vault(0))
 		c.WaitReady(vault(0))
 		if c.Metric(vault(0), "vault_repair_shards_total") == 0 {
