@@ -18,6 +18,9 @@ import (
 // largePrompt is close to the most that the default policy admits.
 const largePrompt = 8_000_000
 
+// paddedPrompt is what that takes in an opening.
+const paddedPrompt = 8 << 20
+
 // largeRequest returns a request with a prompt of largePrompt bytes. The prompt is random, so that it barely
 // compresses.
 func largeRequest(tokens int, stream bool) string {
@@ -134,7 +137,7 @@ func TestARequestThatEverySampleDrawsIsStoredAndReplayedOnce(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, quiet...)
 		cost, _ := c.auditOf(c, largeRequest(50, false))
-		cost.want(t, 1, largePrompt+4096)
+		cost.want(t, 1, paddedPrompt+4096)
 	})
 }
 
@@ -146,6 +149,6 @@ func TestAStreamIsStoredAndReplayedOnceInEachEpoch(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, append(quiet, "--pace=4000")...)
 		cost, epochs := c.auditOf(c, largeRequest(streamTokens, true))
-		cost.want(t, epochs, largePrompt+16*streamTokens)
+		cost.want(t, epochs, paddedPrompt+16*streamTokens)
 	})
 }

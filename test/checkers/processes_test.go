@@ -151,14 +151,14 @@ func (c *realCluster) wantMemory(most int) {
 func TestALargeRequestIsAuditedInBoundedMemory(t *testing.T) {
 	c := startReal(t, quiet...)
 	cost, _ := c.auditOf(c, largeRequest(50, false))
-	cost.want(t, 1, largePrompt+4096)
+	cost.want(t, 1, paddedPrompt+4096)
 	c.wantMemory(250)
 }
 
 func TestALargeStreamIsAuditedInBoundedMemory(t *testing.T) {
 	c := startReal(t, append(quiet, "--pace=4000")...)
 	cost, epochs := c.auditOf(c, largeRequest(streamTokens, true))
-	cost.want(t, epochs, largePrompt+16*streamTokens)
+	cost.want(t, epochs, paddedPrompt+16*streamTokens)
 	c.wantMemory(400)
 }
 
@@ -170,6 +170,6 @@ func TestABacklogOfManyLargeRequestsIsAuditedInBoundedMemory(t *testing.T) {
 		requests[i] = largeRequest(50, false)
 	}
 	cost, _ := c.auditOf(c, requests...)
-	cost.want(t, len(requests), largePrompt+4096)
+	cost.want(t, len(requests), paddedPrompt+4096)
 	c.wantMemory(700)
 }
