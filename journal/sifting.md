@@ -39,3 +39,5 @@ The copy runs beside the gateways' writes, and syncs every 256 KiB. We have not 
 [Reused files](reused-files.md) had their keys in their names, because one bad sector at a file's start would lose all of it. From level 2 the key is in each of the file's first two blocks, with a checksum, and the scrub mends one from the other. Damage to both loses one vault's file, which repair replaces.
 
 When a file becomes a spare, the next key is written over the old, and synced. So the request that begins the next file waits for no more than it did. Each write also begins with [a mark](bugs/fsck-takes-damage-for-a-torn-write.md), which adds 8 bytes, and no call or copy.
+
+`BenchmarkPut` took 35, 33 and 40 µs without heads, and 27, 43 and 37 with them, in turn, with 12 allocations either way. That was in memory, on a very busy machine, so it shows only that nothing large was added.
