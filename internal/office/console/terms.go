@@ -111,7 +111,7 @@ func rules(p *wire.Policy) []Rule {
 		{"Epochs held", number(uint64(p.Hold)), fmt.Sprintf(
 			"Their text is kept for follow-ups. One seal may open %d reserves.", evidence.FollowUpQuota(*p))},
 		{"Patience", exact(wire.Duration{Duration: p.LongestWait()}),
-			"The links serve for this much longer while the audit waits for an absent node, the office or the checkers' engines."},
+			"The links serve for this much longer while the audit waits for the office or the checkers' engines."},
 		{"Failed samples", exact(p.KeepFailed), "The operator erases their text after this long. Zero sets no term."},
 		{"Receipt window", exact(p.ReceiptWindow), "Receipts can be looked up for this long after their epoch is finished."},
 		{"Silence", exact(p.Silence), "A tap that goes unheard for longer has its lane closed."},
