@@ -206,13 +206,18 @@ func TestThePluginsPortablePartNamesTheWeightsAndIdlesOnVLLMsOwnWorker(t *testin
 	}
 }
 
-// On a processor, vLLM's own arithmetic depends on the batch for SmolLM2, as that of a GPU might.
+// On a processor, vLLM's own arithmetic depends on the batch and the cache, as that of a GPU might.
 func TestAServerOfThePluginsPortablePartStartsOnlyIfItsBatchesChangeNoBit(t *testing.T) {
 	longtest.Only(t)
-	for slots, want := range map[int]string{1: "has passed its self-test", 16: "answers here depend on the batch"} {
-		server := enginetest.Launch(t, enginetest.Config{VLLM: true, Portable: true, SmolLM2: true, Slots: slots, Context: 256})
-		if server.Starts() != (slots == 1) || !strings.Contains(server.Log(), want) {
-			t.Errorf("with batches of %d:\n%s", slots, server.Log())
+	for want, c := range map[string]enginetest.Config{
+		"has passed its self-test":         {SmolLM2: true, Slots: 1, Context: 256},
+		"answers here depend on the batch": {SmolLM2: true, Slots: 16, Context: 256},
+		"a second turn":                    {Slots: 16},
+	} {
+		c.VLLM, c.Portable = true, true
+		server := enginetest.Launch(t, c)
+		if server.Starts() != (c.Slots == 1) || !strings.Contains(server.Log(), want) {
+			t.Errorf("with %+v:\n%s", c, server.Log())
 		}
 		server.Kill()
 	}

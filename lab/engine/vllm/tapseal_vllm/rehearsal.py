@@ -61,11 +61,11 @@ def sizes(most: int) -> list[int]:
     return sorted({n for n in (*(2**i + 1 for i in range(most.bit_length())), most) if n <= most})
 
 
-async def answer(engine: Any, probe: Probe, salt: str = "") -> list[tuple[int, list[float]]]:
+async def answer(engine: Any, probe: Probe, salt: str = "", tokens: int = TOKENS) -> list[tuple[int, list[float]]]:
     """Returns each token with its log-probabilities. With no salt, none of the prompt comes from the cache."""
     settings = SamplingParams(
         seed=1,
-        max_tokens=TOKENS,
+        max_tokens=tokens,
         ignore_eos=True,
         logprobs=2,
         output_kind=RequestOutputKind.FINAL_ONLY,
@@ -77,6 +77,19 @@ async def answer(engine: Any, probe: Probe, salt: str = "") -> list[tuple[int, l
     steps = zip(whole.token_ids, whole.logprobs, strict=True)
     # Of two tokens that are equally likely, either may be reported, so only the values are compared.
     return [(token, [step[token].logprob, *sorted(p.logprob for p in step.values())[-2:]]) for token, step in steps]
+
+
+async def check_second_turn(engine: Any, probe: Probe) -> None:
+    """A checker reads as a prompt the earlier answer that the operator's server generated, and kept in its cache."""
+    room = engine.vllm_config.model_config.max_model_len - TOKENS
+    tokens = min(
+        2 * (engine.vllm_config.cache_config.block_size or TOKENS) + TOKENS, room // 2
+    )  # only whole blocks are kept
+    first, salt = Probe(probe.prompt[: room - tokens], probe.sampling), uuid4().hex
+    said = [token for token, _ in await answer(engine, first, salt, tokens)]
+    second = Probe(first.prompt + said, probe.sampling)
+    if await answer(engine, second, salt) != await answer(engine, second):
+        raise Failed(f"a second turn of {len(second.prompt)} tokens gets other bits from the cache than without")
 
 
 async def run(engine: Any) -> None:
@@ -94,6 +107,9 @@ async def run(engine: Any) -> None:
     for i, probe in enumerate(tried):
         if await answer(engine, probe, f"{salt}{i}") != alone[i]:
             raise Failed(f"a prompt of {len(probe.prompt)} tokens gets other bits the second time")
+    if config.cache_config.enable_prefix_caching:
+        await check_second_turn(engine, tried[0])
+        await check_second_turn(engine, tried[-1])
     for size in sizes(most):
         chosen = [(size + place) % (len(tried) - 1) for place in range(size)]
         if size == most:
