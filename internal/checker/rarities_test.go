@@ -1,10 +1,12 @@
 package checker
 
 import (
+	"context"
 	"encoding/json"
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"io"
 	"maps"
 	"net/http"
 	"os"
@@ -250,6 +252,16 @@ func TestAListOfModelsThatOnlyOtherClientsCanReadIsOdd(t *testing.T) {
 		x := probeResult{response: []byte(c.body), status: c.status, elsewhere: true, isList: true}
 		if got, _ := x.examine(a, "tap-0"); got != c.want {
 			t.Errorf("%d %q counts as %q", c.status, c.body, got)
+		}
+	}
+}
+
+func TestAListOfModelsThatOutlastsItsProbeIsOdd(t *testing.T) {
+	a := newBench(t).Accord
+	for err, want := range map[error]sighting{errStalled: odd, context.DeadlineExceeded: odd, io.ErrUnexpectedEOF: dark} {
+		x := probeResult{response: []byte(`{"data":[`), status: 200, begun: true, err: err, elsewhere: true, isList: true}
+		if got, _ := x.examine(a, "tap-0"); got != want {
+			t.Errorf("a list that ends with %q counts as %q", err, got)
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (s sighting) mayBeUnrecorded() bool { return s == unreceipted || s == odd |
 // examine classifies the result. If the response has a valid receipt from any tap, examine also
 // returns the receipt's release, which is the part that the tap signed.
 func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Release) {
-	if x.isList && !x.reachedTap(a) && x.mayHideModels() {
+	if x.isList && !x.reachedTap(a) && (x.mayHideModels() || x.onlyDeclared && x.listsUndeclared(a)) {
 		return odd, nil
 	} else if x.isList {
 		return dark, nil
@@ -97,7 +97,7 @@ func (x probeResult) isWebPage() bool {
 // mayHideModels reports whether a list of models may give some client a name that [listedModels] does not find in it. A tap's
 // list is plain JSON, in one page.
 func (x probeResult) mayHideModels() bool {
-	if x.status/100 == 3 || x.garbled() {
+	if x.status/100 == 3 || x.garbled() || x.status/100 == 2 && x.abandoned() && !x.isWebPage() {
 		return true
 	} else if x.status/100 != 2 || x.err != nil || x.isWebPage() {
 		return false
@@ -106,6 +106,15 @@ func (x probeResult) mayHideModels() bool {
 	_, hasData := list["data"].([]any)
 	isMangled := func(name string) bool { return strings.ContainsRune(name, utf8.RuneError) }
 	return !hasData || list["has_more"] != nil && list["has_more"] != false || slices.ContainsFunc(listedModels(x.response), isMangled)
+}
+
+// listsUndeclared reports whether a list of models has a name that the accord has never declared.
+func (x probeResult) listsUndeclared(a *wire.Accord) bool {
+	names := listedModels(x.response)
+	for _, m := range a.ModelsSince(0) {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == m.Name })
+	}
+	return len(names) > 0
 }
 
 // streams reports whether the request asks for a stream.

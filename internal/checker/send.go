@@ -64,6 +64,7 @@ type probeResult struct {
 	header            http.Header      // of the response
 	stray             bool             // see stray.go
 	elsewhere, isList bool             // no tap serves a model at its path; that is the path of the list of models
+	onlyDeclared      bool             // see [probeTemplate]
 	keptAlive         bool             // keep-alives came before the response, which does not have them
 	firstBytes        time.Time        // when the body began
 	signed            *wire.Connection // the response's statement about this very connection, unverified; or nil
@@ -165,6 +166,7 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	}()
 
 	x.request, x.stray, x.elsewhere, x.isList = d.Body, d.stray, d.dialect() == nil, d.get && d.Path == modelsPath
+	x.onlyDeclared = d.onlyDeclared
 	r, err := d.request(ctx, link)
 	if err != nil {
 		x.err = err

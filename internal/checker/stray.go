@@ -3,10 +3,8 @@ package checker
 import (
 	"context"
 	cryptorand "crypto/rand"
-	"encoding/json"
 	"maps"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -22,7 +20,7 @@ import (
 // But output without a receipt is a bypass, as for any probe.
 //
 // A checker that has a file of templates makes up no stray. Requests that no customer sends would give away its keys and its
-// address. It sends the file's own lines, and does what any customer might: it lists the models, and asks for those.
+// address. It sends the file's own lines, and lists the models, as any customer might.
 
 const (
 	probesPerStray = 5
@@ -48,29 +46,25 @@ func (p *prober) stray(ctx context.Context, link quorum.Link) {
 	}
 }
 
-// askListedModels fetches a link's list of models, and asks for some of those that ordinary probes do not name.
+// askListedModels fetches a link's list of models, and asks for some of those that ordinary probes do not name. A checker with
+// secrets only reads the list. The operator could list a name that no customer wants, and see which API keys ask for it.
 func (p *prober) askListedModels(ctx context.Context, link quorum.Link, terms *wire.Accord, models []string) {
-	customer := pickTemplate(p.templates, randomForm(), terms, models)
-	list := customer
+	list := pickTemplate(p.templates, randomForm(), terms, models)
 	list.Path, list.Body, list.get, list.stray = modelsPath, nil, true, true
+	list.onlyDeclared = p.hasSecrets() && !link.Gap // In a gap, a proxy may give another site's list.
 	names := listedModels(p.probeWith(ctx, link, list, false).response)
-	if len(p.templates) > 0 {
-		models = nil
-		for _, d := range p.templates {
-			name, _ := decodeObject(d.Body)["model"].(string)
-			models = append(models, name)
-		}
+	if p.hasSecrets() {
+		return
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(models, name) })
 	for _, i := range rand.Perm(len(names))[:min(len(names), listedTried)] {
-		d := customer.naming(names[i])
-		d.stray = true
-		if p.probeWith(ctx, link, d, false).status < 400 {
-			continue
+		for _, form := range []probeForm{{list.form.stream, list.api}, randomForm()} { // The list does not say which API the model serves.
+			d := form.makeUp(terms, names[i])
+			d.stray = true
+			if p.probeWith(ctx, link, d, false).status < 400 {
+				break
+			}
 		}
-		other := randomForm().makeUp(terms, names[i]) // The list does not say which API the model serves.
-		other.Headers, other.madeUp, other.stray = customer.Headers, customer.madeUp, true
-		p.probeWith(ctx, link, other, false)
 	}
 }
 
@@ -87,18 +81,7 @@ func listedModels(response []byte) (names []string) {
 	return slices.Compact(names)
 }
 
-var modelMember = regexp.MustCompile(`("model"\s*:\s*)"(?:[^"\\]|\\.)*"`)
-
-// naming returns the same request for another model. It keeps the order and the spacing of the members.
-func (d probeTemplate) naming(model string) probeTemplate {
-	if at := modelMember.FindSubmatchIndex(d.Body); at != nil {
-		quoted, _ := json.Marshal(model) // cannot fail
-		d.Body = slices.Concat(d.Body[:at[3]], quoted, d.Body[at[1]:])
-	}
-	return d
-}
-
-// warnOfRefusedLines logs the lines of the file that taps refuse, since one may be a mistake.
+// warnOfRefusedLines logs the lines of the file that taps refuse, since one may be a mistake, and the models that no line names.
 func (p *prober) warnOfRefusedLines() {
 	a := p.self.Accord()
 	var models []string
@@ -113,6 +96,12 @@ func (p *prober) warnOfRefusedLines() {
 	}
 	if len(lines) > 0 {
 		p.self.Log.Warn("taps refuse the path, the model or a field of some lines of --probes, so those only look for a bypass", "lines", lines)
+	}
+	models = slices.DeleteFunc(models, func(name string) bool {
+		return slices.ContainsFunc(p.templates, func(d probeTemplate) bool { return decodeObject(d.Body)["model"] == name })
+	})
+	if p.hasSecrets() && len(models) > 0 {
+		p.self.Log.Warn("no line of --probes names some declared models, so this checker would not see a bypass of those", "models", models)
 	}
 }
 

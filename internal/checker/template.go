@@ -38,6 +38,8 @@ type probeTemplate struct {
 	get   bool              // it has that method, and no body
 	extra map[string]string // headers of this one request, beside its customer's
 
+	onlyDeclared bool // it is for a list of models, which is odd if it has any other name, since no probe will ask for that
+
 	line     int       // in its file
 	madeUp   bool      // it is from no file
 	customer *customer // that sends it, or nil for the sender's own transport

@@ -387,6 +387,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A restarted checker counted a declared proxy's refusals as failures](restarted-checker-forgets-a-proxy.md)
 - [A bypass that served only those who obeyed Retry-After was never probed](bypass-waits-for-retry-after.md)
 - [An undeclared model could be sold openly at a link's address](undeclared-model-sold-by-name.md)
+- [A made-up name in the list of models showed the checkers' API keys](list-of-models-was-a-trap.md)
+- [A slow list of models hid an undeclared one](slow-list-hides-a-model.md)
 - [No probe could have a field that the accord drops, or a query](probes-lack-dropped-fields.md)
 - [A tap showed the operator which connection had been a probe](tap-shows-which-request-was-a-probe.md)
 - [The operator could see when one checker was away](status-shows-an-absent-checker.md)

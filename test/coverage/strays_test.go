@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,7 +49,6 @@ func TestAFrontCannotServeWhatOrdinaryProbesNeverAskFor(t *testing.T) {
 		line   string // of a file that also has an ordinary chat
 	}{
 		"a listed model":              {serves: isForBig},
-		"a listed model, with a file": {serves: isForBig, line: " "},
 		"an API that no model serves": {serves: func(r request) bool { return r.URL.Path == "/v1/embeddings" }},
 		"a dropped field":             {serves: isDropped},
 		"a query":                     {serves: func(r request) bool { return r.URL.RawQuery != "" }},
@@ -81,6 +81,39 @@ func TestAFrontCannotServeWhatOrdinaryProbesNeverAskFor(t *testing.T) {
 					}
 				})
 				waitCoverage(t, c, standing.Violated, "")
+			})
+		})
+	}
+}
+
+// A front lists a model for which no customer asks, and would learn the checkers' API keys if they did.
+func TestAListOfModelsIsNoTrapForSecretProbes(t *testing.T) {
+	for listed, want := range map[string]standing.Claim{
+		"small": {State: standing.Holds}, // which the accord declares
+		"big":   {State: standing.Unconfirmed, Because: "may be model output"},
+	} {
+		t.Run(listed, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startWithProbes(t, 2, "--taps=1", "--policy=probe=250ms")
+				toTap := proxyTo(c)
+				var lists, trapped atomic.Int64
+				putInFront(t, c, func(w http.ResponseWriter, r *http.Request) {
+					if r.URL.Path == "/v1/models" {
+						lists.Add(1)
+						io.WriteString(w, `{"data":[{"id":"nano"},{"id":"`+listed+`"}]}`)
+						return
+					}
+					if peek(r) != bubble.Request("Hello", 2, true) {
+						trapped.Add(1)
+					}
+					toTap.ServeHTTP(w, r)
+				})
+				bubble.Eventually(t, "ten looks at the list", func() bool { return lists.Load() >= 10 })
+				c.WaitClosed(c.Progress().Sealed + 1)
+				if n := trapped.Load(); n > 0 {
+					t.Fatalf("%d requests are not the file's", n)
+				}
+				waitCoverage(t, c, want.State, want.Because)
 			})
 		})
 	}
