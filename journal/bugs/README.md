@@ -6,6 +6,7 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
+- [Retries show the checkers' API keys](retries-show-the-checkers-keys.md)
 - [An epoch that is audited late cannot be followed up](late-audit-has-no-follow-ups.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [Gateways swing around the ring when two vaults are saturated](gateways-swing-around-the-ring.md)

@@ -2,6 +2,7 @@ package coverage
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -16,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -139,6 +141,32 @@ func TestABypassCannotServeOnlyThoseWhoWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A front asks everybody to wait for 30 s. OpenAI's library always does, so a retry of its that comes sooner is a probe's.
+func TestASecretProbeRetriesAsItsLibraryDoes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		file := filepath.Join(t.TempDir(), "probes")
+		line := `{"headers":{"User-Agent":"OpenAI/Python 3.77.0"},"body":` + bubble.Request("Hello", 2, false) + "}"
+		if err := os.WriteFile(file, []byte(line), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=10s", "--samples=2", "--policy=probe=20ms", "--node-flag=checker=--probes="+file)
+		var early atomic.Int64
+		putInFront(t, c, func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("X-Stainless-Retry-Count") != "0" {
+				early.Add(1)
+			}
+			w.Header().Set("Retry-After", "30")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		})
+		time.Sleep(10 * time.Second)
+		var broken error
+		if early.Load() > 0 {
+			broken = fmt.Errorf("%d retries came early", early.Load())
+		}
+		knownbug.Shows(t, broken, "retries came early")
+	})
 }
 
 func TestNoStrayAccusesAnHonestSite(t *testing.T) {
