@@ -23,7 +23,7 @@ Only the last was built.
 The table has two levels after a cold start.
 
 - **Audit** waits for every office and checker, and for an omitted replica. Until then nothing is decided or read, and ledger time stands still. So the wait is an outage of the replicas, for which every deadline and measurement already had a rule. That removed the special wait for two checkers before a reveal.
-- **Seal** also waits for taps and vaults, if an office or a checker has restarted too. It covers records, claims and leases. Ledger time runs meanwhile, so an operator who keeps a vault off is charged for the silence, and cannot put off its misses.
+- **Seal** also waits for taps and vaults, if an office or a checker has restarted too. It covers records, claims and leases. Ledger time runs meanwhile, so an operator who keeps a vault off cannot put off its misses. We thought that it was also charged for the silence. An independent test showed that the time is put down to the inspection, since the taps keep calling. The period is unconfirmed either way.
 
 We first meant never to wait for a tap or a vault. But if every office and checker has gone back too, a vault may be the only node that remembers a seal, and the promise is that any such node prevents a second root. So that wait stays, where the inspection restarted.
 
@@ -31,7 +31,7 @@ Taps no longer hold pledges. So if the offices and checkers kept running, they k
 
 ## The remedy
 
-A node whose key is gone can only be replaced by an amendment, which must pass during the wait. Seals and amendments share their slots, and a power cut can leave a seal half decided in the next one. That seal must be finished first, and could not be. So an amendment that gives up an awaited node frees its slot for whichever value gets it. Ledger time runs until then, since ballots need it.
+A node whose key is gone can only be replaced by an amendment, which must pass during the wait. Seals and amendments share their slots, and a power cut can leave a seal half decided in the next one. That seal must be finished first, and could not be. So that seal is finished once amendments have been proposed that give up every awaited node. At first one such amendment was enough, though another awaited node might remember a rival. Ledger time runs until then, since ballots need it.
 
 A replica also ends its doubt once a majority has none. Otherwise a checker that died after three replicas had heard it would leave the fourth out of service.
 

@@ -13,7 +13,7 @@ Only listed kinds of fact had [spares](restored-facts.md), and only some calls w
 | Wait for every inspector that is in touch, as a confirmation does | Not built for readings. One slow disk would add up to 2.4 s to each |
 | **One copy before a reading, and every inspector before the replicas go on** | Chosen. One of four and four of four overlap |
 
-Every kind of fact now has a spare unless `evidence.NeedsSpare` lists it as one that is made again. Saving a seal, or a certificate that needs a spare, rewrites one empty note. A reading waits until an inspector has synced that note's revision. So a new kind of slot has the rule by default, and a reading with nothing new costs one comparison.
+Every kind of fact now has a spare unless `evidence.NeedsSpare` lists it as one that is made again. Saving a seal, or a certificate that needs a spare, rewrites one note. A reading waits until an inspector has synced that note's revision, and the note is then cleared. At first only memory knew of the copy, so a replica that restarted while the inspection was cut off could show nothing, and no tap got a lane. An independent test found that. So a new kind of slot has the rule by default, and a reading with nothing new costs one comparison.
 
 | Fact | After a restore |
 |---|---|

@@ -12,7 +12,6 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
-	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/recovery"
@@ -37,7 +36,7 @@ type guard struct {
 	*base
 	heard    atomic.Pointer[hearing] // replaced at a cold start
 	bookmark atomic.Pointer[bookmark]
-	freed    atomic.Pointer[evidence.Slot] // see [guard.checkMayDecide]
+	freed    atomic.Pointer[freedSlot] // see [guard.checkMayDecide]
 
 	shown   atomic.Uint64 // a revision up to which an office or a checker has had copies
 	showing sharedCall

@@ -49,6 +49,7 @@ func (r *reminders) start(t *tasks) {
 	t.repeat("awaiting reminders", rules.TickEvery, r.timeWait)
 	t.repeat("signing milestones", 0, r.signMilestones())
 	t.repeat("making bookmarks", 0, r.guard.makeBookmark)
+	t.repeat("noting spares", rules.TickEvery, r.guard.noteSpared)
 	t.run(r.logLoss)
 	t.run(r.hintOffices)
 }

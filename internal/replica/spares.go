@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -146,6 +147,15 @@ func (g *guard) awaitShown(ctx context.Context, state rules.State) error {
 		g.shown.Store(revision)
 		return nil
 	})
+}
+
+// noteSpared is the task that saves which decisions have copies, so that a restart can show them while no office or checker answers.
+func (g *guard) noteSpared(_ context.Context, state rules.State) error {
+	revision := state.RevisionOfDecisions()
+	if revision > 0 && len(g.waits(state, recovery.Show, func(v *recovery.View) { v.Revision = revision })) == 0 {
+		g.change(func(state rules.State) kv.Txn { return state.NoteSpared(revision) })
+	}
+	return nil
 }
 
 // awaitCopies returns nil once the facts up to a revision have the copies that an action needs.

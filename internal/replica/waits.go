@@ -135,25 +135,43 @@ func (g *guard) check(state rules.State, a recovery.Action) error {
 // checkMayDecide returns an error unless this replica may endorse or cosign a value for a slot.
 //
 // An amendment that gives up an awaited node must get through the wait. Its slot may already have a seal that was half
-// decided when the replicas stopped. So the amendment frees the slot, whichever value then gets it.
+// decided when the replicas stopped. That seal is finished only once amendments have given up every awaited node, since
+// any other may remember a rival.
 func (g *guard) checkMayDecide(state rules.State, slot evidence.Slot, value []byte) error {
 	action := recovery.Audit
 	if slot.Matter == evidence.Chain {
 		action = recovery.Seal
 	}
 	err := g.check(state, action)
-	if err != nil && state.GivesUpAnAwaitedNode(slot, value, g.waits(state, action)) {
-		g.freed.Store(&slot)
+	if err == nil {
+		return nil
 	}
-	if freed := g.freed.Load(); err != nil && (freed == nil || *freed != slot) {
+	waits, freed := g.waits(state, action), g.freed.Load()
+	if freed == nil || freed.slot != slot {
+		freed = &freedSlot{slot: slot}
+	}
+	if given := state.GivenUp(slot, value, waits); len(given) > 0 {
+		g.freed.Store(&freedSlot{slot, slices.Compact(slices.Sorted(slices.Values(slices.Concat(freed.givenUp, given))))})
+		return nil
+	}
+	if left := slices.DeleteFunc(waits, func(w recovery.Wait) bool { return slices.Contains(freed.givenUp, w.Node) }); freed.givenUp != nil {
+		err = waitError(left)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", rules.ErrNotYet, err)
 	}
 	return nil
 }
 
-// checkTimeMayRun returns an error while ledger time must stand still. A slot that an amendment has freed needs it for its ballots.
+// A freedSlot is one for which amendments have been proposed that give up some awaited nodes. It is never changed.
+type freedSlot struct {
+	slot    evidence.Slot
+	givenUp []string
+}
+
+// checkTimeMayRun returns an error while ledger time must stand still. A freed slot needs it for its ballots.
 func (g *guard) checkTimeMayRun(state rules.State) error {
-	if freed := g.freed.Load(); freed != nil && !state.IsDecided(*freed) {
+	if freed := g.freed.Load(); freed != nil && !state.IsDecided(freed.slot) {
 		return nil
 	}
 	return g.check(state, recovery.Audit)

@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +21,18 @@ import (
 // allBut names every node but some.
 func (c *testCluster) allBut(absent ...string) []string {
 	return slices.DeleteFunc(c.Names(), func(name string) bool { return slices.Contains(absent, name) })
+}
+
+// proposeOnce submits an accord's first amendment, and gives the replicas eight seconds.
+func (c *testCluster) proposeOnce(change bubble.Change) error {
+	m := &wire.Amendment{Number: 1, From: c.Progress().Sealed + 10, Terms: *c.Accord().Latest()}
+	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
+	change(&m.Terms)
+	m.Agree(c.Accord(), c.Secrets("operator").SigningKey())
+	c.As("office-0").Sign(m)
+	ctx, cancel := context.WithTimeout(c.t.Context(), 8*time.Second)
+	defer cancel()
+	return c.Ledger().Amend(ctx, m)
 }
 
 // The power fails while the replicas are pledged to a seal, which must be finished before any amendment can follow it.
@@ -43,7 +56,7 @@ func TestANewKeyForAnAwaitedNodeGetsPastASealThatWasHalfDecided(t *testing.T) {
 				terms.Nodes = slices.Clone(terms.Nodes)
 				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == gone })].Key[0]++
 				c.must(health.CheckReplicasToSpare(t.Context(), c.As("office-0"), terms))
-				if _, err := c.ForceAmend(c.SetPolicy("samples=5")); err == nil || !strings.Contains(err.Error(), gone) {
+				if err := c.proposeOnce(c.SetPolicy("samples=5")); err == nil || !strings.Contains(err.Error(), gone) {
 					t.Fatalf("another amendment gives %v", err)
 				}
 				_, err := c.ForceAmend(c.NewKey(gone))
@@ -187,5 +200,30 @@ func TestReplicasThatRestartAfterASlowSpellKnowTheEpochsAge(t *testing.T) {
 		if took := time.Since(began); took > 43*time.Second {
 			t.Errorf("an epoch of %v was sealed after %v", c.Epochs()[0].Length, took)
 		}
+	})
+}
+
+// The other checker may remember a rival of that seal.
+func TestGivingUpOneOfTwoAwaitedNodesFinishesNoSeal(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := startImpatient(t)
+		c.WaitClosed(1)
+		heal := c.Isolate("office", "checker")
+		c.waitReason("replica-0", "until an office or a checker answers")
+		c.Crash(c.Names()...)
+		heal()
+		c.Restart(c.allBut("checker-1", "checker-2")...)
+		c.waitAnswering()
+		sealed := c.Progress().Sealed
+		if err := c.proposeOnce(c.NewKey("checker-2")); err == nil || c.Progress().Sealed > sealed {
+			t.Fatalf("the amendment gives %v, and epoch %d is sealed", err, c.Progress().Sealed)
+		}
+		c.Restart("checker-1")
+		c.waitReason("replica-0", "hear from checker-2:")
+		_, err := c.ForceAmend(c.NewKey("checker-2"))
+		c.must(err)
+		c.Restart("checker-2")
+		c.wantServiceSoon()
 	})
 }

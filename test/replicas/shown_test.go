@@ -121,3 +121,19 @@ func TestAWithdrawnKeyGetsNoLeaseFromRestoredReplicas(t *testing.T) {
 		wantNoLease()
 	})
 }
+
+func TestReplicasThatRestartWhileTheInspectionIsCutOffStillGiveATapItsLane(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=30s", "--policy=probe=1000h")
+		c.WaitClosed(1)
+		time.Sleep(3 * time.Second)
+		c.Isolate("office", "checker")
+		for _, name := range c.Names("replica") {
+			c.Restart(name)
+			c.WaitReady(name)
+		}
+		c.Restart("tap")
+		c.wantServiceSoon()
+	})
+}

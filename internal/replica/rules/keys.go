@@ -157,7 +157,7 @@ var (
 	// reopened/TAP/LANE is there if the lane was claimed during such a wait: see oldwaits.go.
 	reopened = byLane(own+"reopened/", text)
 
-	// decided is empty, and is written again with each decision that needs a spare. Only its revision matters.
+	// decided is written as "yes" with each decision that needs a spare, and is emptied once that has one.
 	decidedKey = key[string]{own + "decided", text}
 
 	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.

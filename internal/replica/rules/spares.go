@@ -54,7 +54,7 @@ func hasFailure(f *evidence.Certificate) bool {
 func (s State) noteDecided(f wire.Fact) []kv.Entry {
 	c, isCertificate := f.(*evidence.Certificate)
 	if _, isSeal := f.(*wire.Published); isSeal || isCertificate && (evidence.NeedsSpare(c) || hasFailure(c)) && !s.stopsInspection(c) {
-		return []kv.Entry{decidedKey.entry("")}
+		return []kv.Entry{decidedKey.entry("yes")}
 	}
 	return nil
 }
@@ -71,10 +71,20 @@ func (s State) stopsInspection(c *evidence.Certificate) bool {
 	})
 }
 
-// RevisionOfDecisions returns the revision at which the last of those decisions was saved, or 0.
+// RevisionOfDecisions returns the revision at which the last of those decisions was saved, or 0 if it is known to have a spare.
 func (s State) RevisionOfDecisions() uint64 {
-	e, _ := s.View.Get(decidedKey.name)
-	return e.Revision
+	if e, _ := s.View.Get(decidedKey.name); len(e.Value) > 0 {
+		return e.Revision
+	}
+	return 0
+}
+
+// NoteSpared returns the change by which a restart remembers that the decisions up to a revision have spares.
+func (s State) NoteSpared(revision uint64) kv.Txn {
+	if last := s.RevisionOfDecisions(); last == 0 || last > revision {
+		return kv.Txn{}
+	}
+	return put(decidedKey.entry(""))
 }
 
 // ChunksOf returns the blobs that hold the bundle which a verified fact certifies, or nil if it is no such fact.

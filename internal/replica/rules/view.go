@@ -62,19 +62,26 @@ func (s State) EndDoubt(size func(wire.LaneID) uint64) kv.Txn {
 	return kv.Txn{Put: s.NoteCopied(size, s.AbsentReplicas()...).Put, DeletePrefix: []string{coldAt.name}}
 }
 
-// GivesUpAnAwaitedNode reports whether the value for a slot is a valid amendment that retires, moves or gives a new key to one
-// of the nodes that hold the slot up. Nothing else ends the wait for a node that is gone for good. Both parties have then
-// signed that what it remembers is given up. If replicas are awaited it must be one of those, since they may have a rival.
-func (s State) GivesUpAnAwaitedNode(slot evidence.Slot, value []byte, waits []recovery.Wait) bool {
+// GivenUp returns those of the nodes that hold up a slot which its value retires, moves or gives a new key, if that is a valid
+// amendment. Nothing else ends the wait for a node that is gone for good. Both parties have then signed that what it
+// remembers is given up. If replicas are awaited it must give up one of those, since they may have a rival.
+func (s State) GivenUp(slot evidence.Slot, value []byte, waits []recovery.Wait) []string {
 	m, before := new(wire.Amendment), s.certifiedAccord()
 	if slot != s.NextSlot(evidence.Chain, 0) || wire.Unmarshal(value, m) != nil || s.CheckAmendment(m) != nil {
-		return false
+		return nil
 	}
 	after, err := before.Amend(m)
-	isReplica := func(w recovery.Wait) bool { return w.Reason == recovery.MayRememberASlot }
-	return err == nil && slices.ContainsFunc(waits, func(w recovery.Wait) bool {
+	if err != nil {
+		return nil
+	}
+	given := slices.DeleteFunc(slices.Clone(waits), func(w recovery.Wait) bool {
 		was, _ := before.Directory().Node(w.Node)
 		is, _ := after.Directory().StayingNode(w.Node)
-		return (is.Key != was.Key || is.Addr != was.Addr) && (isReplica(w) || !slices.ContainsFunc(waits, isReplica))
+		return is.Key == was.Key && is.Addr == was.Addr
 	})
+	isReplica := func(w recovery.Wait) bool { return w.Reason == recovery.MayRememberASlot }
+	if slices.ContainsFunc(waits, isReplica) && !slices.ContainsFunc(given, isReplica) {
+		return nil
+	}
+	return recovery.Names(given)
 }
