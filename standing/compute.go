@@ -189,7 +189,7 @@ func (c ComputeAccount) Detail() string {
 	detail := fmt.Sprintf("up to %s of the %ss' time in %s is unexplained, and the budget is %s; up to %s is not proved by idle work",
 		FormatShare(c.Unexplained), acceleratorNoun(c.Imitated), c.epochs(), FormatShare(c.Budget), FormatShare(c.Unproved))
 	if c.FirstEpoch == 1 {
-		detail += fmt.Sprintf("; %s of that time is allowed for the nodes to start", FormatShare(c.Excused))
+		detail += fmt.Sprintf("; %s of that time is allowed for the nodes to start", FormatShare(c.Excused-c.unserved))
 	} else if down := c.Excused - c.unserved; down >= 0.001 {
 		detail += fmt.Sprintf("; the inspection, or every tap, was down for %s of that time", FormatShare(down))
 	}

@@ -81,6 +81,8 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 			why = "The accord lacks quiet_percent or request_width, and most of its budget may be meant for traffic that did not come"
 		case over.Unearned > over.Excused:
 			why = "Serving that earns no credit cannot be told from training"
+		case over.unserved > over.Excused/2:
+			why = "No work can earn while no link can serve"
 		case over.Excused > 0:
 			why = "No work can earn while the inspection is down or no tap is recording"
 		}

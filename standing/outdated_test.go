@@ -141,3 +141,27 @@ func TestOnlyTimeInWhichNoLinkCanHaveServedIsExcused(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeInWhichNoLinkServedIsNotPutDownToTheInspectionOrTheStart(t *testing.T) {
+	for _, i := range []int{0, 4} {
+		a, e := accordAt(t, 2, func(*wire.Terms) {}), busyEvidence()
+		epoch := e.Epochs[i]
+		earn(epoch, 0)
+		epoch.Service.Unserved = time.Hour
+		epoch.Interruptions = evidence.Interruptions{{Tap: "tap-0", Unserved: time.Hour / 2}, {Tap: "tap-1", Unserved: time.Hour}}
+		epoch.Timesheet = &evidence.Timesheet{Gaps: evidence.Gaps{Length: time.Hour}, Certified: true}
+		got := standing.ComputeAccounts(a, e.Epochs[i:i+1])
+		if len(got) != 1 || !strings.Contains(got[0].Detail(), "no link had a gateway for 50%") ||
+			strings.Contains(got[0].Detail(), "50% of that time is allowed") {
+			t.Fatalf("epoch %d has the accounts %+v", epoch.Epoch, got)
+		}
+	}
+	a, e := accordAt(t, 2, func(*wire.Terms) {}), busyEvidence()
+	epoch := e.Epochs[4]
+	earn(epoch, 0)
+	epoch.Service.Unserved = 2 * time.Hour
+	epoch.Interruptions = evidence.Interruptions{{Tap: "tap-0", Unserved: time.Hour}, {Tap: "tap-1", Unserved: time.Hour}}
+	if why := standing.Assess(a, e).Claims.Compute.Because; !strings.Contains(why, "while no link can serve") {
+		t.Error(why)
+	}
+}

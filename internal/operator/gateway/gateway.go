@@ -187,8 +187,15 @@ func (g *gateway) ready() error {
 
 // takesSeeds reports whether the gateway can go on with idle work. One that is stopping does so until its last answer
 // ends, and one whose vaults are nearly full until they have no room at all.
+//
+// A tap charges the operator for the time in which no gateway can. Clients can fill the vaults, so that is no reason to
+// say no where there is no idle work to lose.
 func (g *gateway) takesSeeds() bool {
-	return (!g.stopping.Load() || g.running.Load() > 0) && g.retention.SeedErr() == nil
+	err := g.retention.SeedErr()
+	if err == retention.ErrNearlyFull && !g.self.Policy().Compute.Declared() {
+		err = nil
+	}
+	return (!g.stopping.Load() || g.running.Load() > 0) && err == nil
 }
 
 // Connect serves one connection until either end breaks it.
