@@ -163,7 +163,7 @@ func thinDraw(e *evidence.Summary) string {
 
 const nothingChecked = "No answer from this period has been checked yet."
 
-const unreplayed = "The checkers could not replay some random samples. They count as bad, and accuse nobody."
+const unreplayed = "The checkers could not replay some random samples, or the operator withdrew the tap's key and did not show them. They count as bad, and accuse nobody."
 
 // describeFailures returns a sentence that counts the mismatches and missed reveals among the verdicts that pick gives for
 // each epoch, or "" if there are none. mismatched is the phrase that follows the number of mismatches.

@@ -247,8 +247,8 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 			counts.Pending(), len(bundle.Challenges), seal.Epoch, a.Name)
 		failure = Failed(errors.New("the evidence is sound, but it lacks verdicts"))
 	case counts.Unreplayed > 0:
-		fmt.Printf("NOT REPLAYED: the checkers could not replay %d of %d challenges in epoch %d of %q. "+
-			"They count as bad, and accuse nobody. The evidence is sound.\n",
+		fmt.Printf("NOT REPLAYED: the checkers could not replay %d of %d challenges in epoch %d of %q, "+
+			"or the operator withdrew the tap's key and did not show them. They count as bad, and accuse nobody. The evidence is sound.\n",
 			counts.Unreplayed, len(bundle.Challenges), seal.Epoch, a.Name)
 		failure = errUnconfirmed
 	case overBudget: // the headline is below

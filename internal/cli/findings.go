@@ -145,7 +145,7 @@ func failedVerdicts(epochs []*evidence.Summary) (rows []findingRow) {
 		add(evidence.Mismatch, e.Verdicts().Mismatch, "did not match the declared model")
 		add(evidence.RevealMissed, e.Verdicts().Missed, "were not revealed")
 		if n := e.Verdicts().Unreplayed; n > 0 {
-			detail := fmt.Sprintf("challenges of epoch %d could not be replayed, which accuses nobody", e.Epoch)
+			detail := fmt.Sprintf("challenges of epoch %d could not be replayed, or were not shown under a withdrawn key, which accuses nobody", e.Epoch)
 			kind, cause := evidence.RevealMissed.String(), evidence.NotReplayable.String()
 			rows = append(rows, findingRow{kind, evidence.Inspection, detail, cause, e.Epoch, e.Time, e.Epoch, 0, n, ""})
 		}

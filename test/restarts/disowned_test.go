@@ -2,6 +2,7 @@ package restarts
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -71,6 +72,8 @@ func TestOnlyAKeyThatWasWithdrawnBeforeTheSealConvictsNobodyOfAMiss(t *testing.T
 				want := map[bool]string{true: "unconfirmed", false: "not-compliant"}[run.excused]
 				if s := c.Standing(); string(s.Overall) != want {
 					t.Errorf("the operator is %s: %s", s.Overall, s.Because)
+				} else if run.excused && !strings.Contains(s.Because, "the operator withdrew") {
+					t.Errorf("only the checkers are named: %s", s.Because)
 				}
 			})
 		})

@@ -70,7 +70,7 @@ var wordings = map[string]Wording{
 	"not-replayable": {Warning, "%s could not check answers that were drawn",
 		"The checkers' engines kept failing on these requests, the inspection lost them, or they were recorded under a tap's key that the operator had withdrawn. That accuses nobody. " +
 			"But a false answer would look the same, so they count as bad, and the period is unconfirmed.",
-		"Ask the checkers why the replays failed. If it recurs, agree on larger engines for them, or on lower limits."},
+		"If the operator withdrew a tap's key in that epoch, ask it why. Otherwise ask the checkers why the replays failed, and if that recurs, agree on larger engines for them, or on lower limits."},
 	"reveal-missed": {Violation, "%s did not show answers that were challenged",
 		"The operator must keep every answer, and show the checkers those that are picked. For these it showed nothing in time, or something other than it had served. A refusal cannot be told from storage that was out of reach for the whole deadline.",
 		"Treat these answers as unverified. Open a case, to ask the operator why they were not shown."},
