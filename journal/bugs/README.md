@@ -31,6 +31,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 - [A tap's key convicted the operator, though it was withdrawn before the seal](withdrawn-key-convicts-by-misses.md)
 - [A withdrawal excused the follow-ups of level 1, and the checkers got the blame](withdrawal-excuses-too-much.md)
+- [A restored site forgets a withdrawal that a replaced key signed](restored-site-forgets-a-withdrawal.md)
 - [Replaced keys could stop the replicas for good](replaced-keys-stop-the-replicas.md)
 - [Gateways and vaults went on working for a withdrawn tap key](site-never-hears-of-a-withdrawal.md)
 - [A refilled replica gave samples to a withdrawn checker](refilled-replica-serves-a-withdrawn-checker.md)

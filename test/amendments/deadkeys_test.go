@@ -252,6 +252,27 @@ func TestTheSiteRefusesItsOnlyTapOnceThatIsWithdrawn(t *testing.T) {
 	})
 }
 
+// What a replaced key of the operator's signed needs two nodes' word, and only tap-1 is left to give one.
+func TestARestoredSiteHearsOfAWithdrawalThatAReplacedKeySigned(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2", "--gateways=1", "--vaults=3", "--samples=2", "--epoch=2s")
+		c.WaitAnswer("tap-1", bubble.Request("river", 4, false))
+		c.Kill("tap-0")
+		withdraw(t, c, "tap-0")
+		c.WaitSealed(c.Amend(c.NewKey(evidence.Operator)))
+		c.Settle()
+		c.Wipe("gateway", "vault")
+		c.BackupAccord()("gateway", "vault") // They start with the amended one.
+		c.Restart("gateway", "vault")
+		time.Sleep(15 * time.Second)
+		var err error
+		if c.Self("gateway-0").Admits("tap-0") {
+			err = errors.New("the gateway works with the key")
+		}
+		knownbug.Shows(t, err, "works with the key")
+	})
+}
+
 // A replica that is behind learns of the withdrawal in the very call that the thief makes.
 func TestAReplicaThatCatchesUpShowsAWithdrawnCheckerNothing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
