@@ -23,7 +23,7 @@ func (a *Accord) reasons(r *reader, s *Seal) {
 		r.each(func() {
 			lane := r.lane()
 			size, flags := r.u64(), r.u8()
-			r.require(flags <= 3, "a reported lane has an unknown flag")
+			r.require(flags <= 1 || flags <= 3 && a.at(s.Epoch).levelRaised > 0, "a reported lane has an unknown flag")
 			lanes[lane] = held{size, flags&1 != 0}
 			r.require(lanes[lane].size == 0 || lane.Number <= latest(s.Latest)[lane.Tap], "a reported lane is left out")
 			if lanes[lane].size > 0 {

@@ -25,6 +25,7 @@ type terms struct {
 	volume             Totals
 	volumeSamples      uint64
 	hold, followUps    uint64
+	levelRaised        uint64
 	maxSamples         uint32
 	mostByWork         uint32
 	restartBudget      uint32
@@ -68,6 +69,7 @@ func (r *reader) terms() terms {
 	var keys map[string]uint64
 	t.schedule, keys = r.schedule()
 	t.hold, t.followUps = keys["hold"], cmp.Or(keys["follow_ups"], 24)
+	t.levelRaised = keys["level_raised"]
 	t.volumeSamples = keys["volume_samples"]
 	t.crashBudget = keys["crash_budget"]
 	t.mostByWork = t.maxSamples
