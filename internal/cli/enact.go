@@ -106,6 +106,13 @@ func (c accordEnactCmd) enact(ctx context.Context, m *wire.Amendment) error {
 		if len(a.Own().Names(wire.Office)) > 1 && self.RPC.LearnAmendments(ctx) && self.Accord().Includes(amended.Version()) {
 			amended = self.Accord() // The ledger's copy may have another office's signature.
 		}
+	} else if c.Sign { // The folder's file does not show that the ledger has it, since the replicas may have been restored.
+		if err := ledger.New(self).Amend(ctx, a.UpTo(m.Number).LastAmendment()); err != nil {
+			return fmt.Errorf("this folder has the amendment, but the replicas do not confirm it: %w", err)
+		}
+	} else {
+		fmt.Println("This folder has the amendment already. To have the replicas confirm it, run this again with --sign.")
+		return nil
 	}
 	return c.save(amended)
 }

@@ -36,9 +36,6 @@ func lastSealer(state rules.State) string {
 
 // seal is the task that seals the open epoch once it is due.
 func (s *sealer) seal(ctx context.Context, state rules.State) error {
-	if err := s.decider.amendAgain(ctx, state); err != nil {
-		return err
-	}
 	wait := state.DueAfter() - s.epochAge(state) + s.decider.turn(lastSealer(state))
 	if wait > rules.TickEvery { // Ledger time may jump, and another replica may seal.
 		sleep.Beat(ctx, rules.TickEvery)

@@ -29,6 +29,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Amendments, keys, moves and retirements
 
+- [A site that was restored from before a fetched amendment stopped sealing (open in part)](restore-loses-a-fetched-amendment.md)
 - [A tap's key convicted the operator, though it was withdrawn before the seal](withdrawn-key-convicts-by-misses.md)
 - [A withdrawal excused the follow-ups of level 1, and the checkers got the blame](withdrawal-excuses-too-much.md)
 - [A restored site forgets a withdrawal that a replaced key signed](restored-site-forgets-a-withdrawal.md)

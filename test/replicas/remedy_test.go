@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -168,7 +169,7 @@ func TestReplicasThatHaveForgottenTheirOwnBookmarksAwaitAStoppedTapsRecords(t *t
 	})
 }
 
-// The parties keep their copies of the accord.
+// The parties keep their copies of the accord, and follow the runbook.
 func TestARestoredSiteTakesAnAmendmentAgainThatItsPartiesHaveFetched(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
@@ -179,6 +180,9 @@ func TestARestoredSiteTakesAnAmendmentAgainThatItsPartiesHaveFetched(t *testing.
 		restore()
 		c.BackupAccord()(c.Names()...)
 		c.Restart(c.Names()...)
+		bubble.Eventually(t, "the office to enact it again", func() bool {
+			return ledger.New(c.As("office-0")).Amend(t.Context(), c.Accord().LastAmendment()) == nil
+		})
 		c.WaitClosed(from)
 	})
 }
