@@ -26,7 +26,7 @@ The office still posts nothing while its reading is in trouble, or is working ba
 
 **Evidence is kept by default only for violations.** To turn the whole archive on would take 28 GB a year for hourly epochs. A violation's bundle is fetched about half a second after the console has verified it, and again when it has more failures or is final. Replicas that are all lost within that time leave only the count, and `loss declare` says so. An operator could fill the office's disk by failing a sample in every epoch, and so stop the draws. The keeper therefore leaves a reserve, and never deletes.
 
-**`verify` goes by a bundle's seals, and not its timesheet.** Whether a gap leaves a claim unconfirmed depends on findings outside the bundle, and on how long the period is.
+**`verify` goes by a bundle's seals, and by its timesheet only if [a tap was away for longer than its budget](bugs/verify-passes-a-gap-over-budget.md).** Whether any other gap leaves a claim unconfirmed depends on findings outside the bundle, and on how long the period is.
 
 ## A wrong guess
 

@@ -51,6 +51,10 @@ type AnswersClaim struct {
 	// Unread counts the epochs that the bounds should cover, and whose evidence could not be read. Through and the
 	// amounts then end before the first of them, and BadShare is 1. The estimates still have every sample that was read.
 	Unread int `json:"unread_epochs,omitempty"`
+
+	// OnlyEarlier says that the claim is violated only by what a successor accord carries. That is a bare count, which may
+	// as well be of violations of the other claims.
+	OnlyEarlier bool `json:"only_earlier_violations,omitempty"`
 }
 
 // EndedBy counts exchanges by the [wire.Party] that ended them. Only the operator's count against a budget.

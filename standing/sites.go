@@ -241,6 +241,8 @@ func answersAtAllSites(sites []Site, due [][]*evidence.Summary) (c AnswersClaim)
 	if c.measure(due...) == 0 {
 		c.Claim = Claim{Unconfirmed, nothingChecked}
 	}
+	c.OnlyEarlier = slices.ContainsFunc(sites, func(s Site) bool { return s.Claims.Answers.OnlyEarlier }) &&
+		!slices.ContainsFunc(sites, func(s Site) bool { return s.Claims.Answers.State == Violated && !s.Claims.Answers.OnlyEarlier })
 	var policies []*wire.Policy
 	for i, s := range sites {
 		c.await(s.Epochs[len(due[i]):])

@@ -174,6 +174,7 @@ func (s *Standing) inherit(loss *wire.Loss) {
 	claim := &s.Claims.Answers.Claim
 	because := fmt.Sprintf("Both parties signed that violations had been proven under an earlier accord: %d in all. "+
 		"Ask the office what it has kept of them.", loss.Violations)
+	s.Claims.Answers.OnlyEarlier = claim.State != Violated
 	if claim.State == Violated {
 		because = claim.Because + " " + because
 	}

@@ -915,6 +915,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Reports left out a witness's conflict, and a successor's violations](cautions-differ-by-view.md)
 - [The office was said to have evidence that nobody had](office-keeps-only-counts.md)
 - [`verify` passed a bundle that was over its budgets](verify-passes-an-epoch-over-budget.md)
+- [`verify` passed a bundle whose tap was away for longer than its budget](verify-passes-a-gap-over-budget.md)
+- [A successor blames answers for every violation that it carries](carried-violations-are-blamed-on-answers.md)
+- [Consoles that did not answer made a site count as unreadable](unreachable-consoles-make-a-site-silent.md)
 - [`verify` called evidence of a later level unsound](later-level-called-unsound.md)
 - [Some of the console's figures read as wrong](figures-that-read-as-wrong.md)
 - [The demo gave an outage as the reason for `CAUGHT`](demo-gives-the-wrong-reason.md)

@@ -181,3 +181,23 @@ func TestAWitnessesConflictAtOneSiteIsInEveryViewOfAll(t *testing.T) {
 		}
 	})
 }
+
+func TestConsolesThatNeverAnswerDoNotMakeASiteSilent(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newProvider(t, []string{"--offices=4"})
+		c := p.sites[0]
+		c.WaitClosed(1)
+		c.Kill("office")
+		for _, name := range c.Names("office") {
+			hung := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
+			go hung.Serve(must(c.Machine("router").Listen(strings.TrimPrefix(c.Node(name).Public, "http://"))))
+			defer hung.Close()
+		}
+		r := p.newRegister()
+		r.Read(t.Context())
+		j := r.Judge(recount.Span{})
+		if j.BySite[0].Silent || strings.Count(fmt.Sprint(j.Cautions), "could not be asked") != 4 {
+			t.Errorf("%s\n%q", j.BySite[0].Because, j.Cautions)
+		}
+	})
+}

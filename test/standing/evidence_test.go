@@ -76,3 +76,27 @@ func TestVerifyDoesNotPassAnEpochThatIsOverABudget(t *testing.T) {
 		t.Errorf("%+v", result)
 	}
 }
+
+func TestVerifyDoesNotPassAnEpochWhoseGapsAreOverBudget(t *testing.T) {
+	for away, want := range map[time.Duration]int{3 * time.Second: 0, 14 * time.Second: 3} {
+		t.Run(away.String(), func(t *testing.T) {
+			accordFile, bundleFile := filepath.Join(t.TempDir(), "accord.toml"), filepath.Join(t.TempDir(), "bundle")
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, append(oneLink, "--epoch=30s", "--policy=gap_budget=8s")...)
+				c.WaitSealed(1)
+				c.Kill("tap-0")
+				time.Sleep(away)
+				c.Restart("tap-0")
+				c.WaitAnswer("tap-0", bubble.Request("up", 2, false))
+				c.WaitClosed(3)
+				if err := errors.Join(config.UpdateAccord(accordFile, c.Accord()), os.WriteFile(bundleFile, wire.Marshal(c.Bundle(2)), 0o600)); err != nil {
+					t.Fatal(err)
+				}
+			})
+			result := harness.Run(t, "verify", "--accord", accordFile, bundleFile)
+			if result.Exit != want || strings.Contains(result.Stdout, "The gaps of tap-0 lasted longer") != (want != 0) {
+				t.Errorf("away for %v: %+v", away, result)
+			}
+		})
+	}
+}

@@ -142,7 +142,7 @@ func answersCard(c standing.AnswersClaim) Card {
 	case standing.Holds:
 		card.Answer = "Every sampled answer passed the check"
 	case standing.Violated:
-		card.Answer = "Some answers failed the check"
+		card.Answer = choose(c.OnlyEarlier, "Some check failed under an earlier accord, and which is not recorded", "Some answers failed the check")
 	}
 	card.Figure = AnswersFigure(c)
 	if failed := answersExtent(c); failed != "" {

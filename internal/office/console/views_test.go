@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"html"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // A history is a world with some random events, and what they should lead to. Each epoch has at most one event.
@@ -192,6 +194,31 @@ func TestAPeriodFromBeforeASuccessorDoesNotDenyTheInspection(t *testing.T) {
 	if r := get[PeriodReport](t, w.freshConsole(t), "/report?to="+to); !strings.Contains(r.Because, "violations were proven: 30") {
 		t.Error(r.Because)
 	}
+}
+
+func TestCarriedViolationsAreNotCalledFailedAnswers(t *testing.T) {
+	for _, mismatches := range []uint32{0, 1} {
+		w := newWorld(3)
+		w.carried, w.epochs[1].ByByte = 30, evidence.Verdicts{Challenges: 1, Mismatch: mismatches, Match: 1 - mismatches}
+		r := get[PeriodReport](t, w.freshConsole(t), "/report?period=all")
+		all := standing.AssessSites([]standing.Site{{Name: "east", Standing: r.Standing}})
+		for _, known := range []string{r.Summary.Known, answersCard(all.Claims.Answers).Answer} {
+			if r.Grade != standing.GradeViolation || strings.Contains(known, "Some answers failed") != (mismatches > 0) {
+				t.Errorf("with %d mismatches, the grade is %s: %s", mismatches, r.Grade, known)
+			}
+		}
+	}
+}
+
+// The earlier accord's violations may all have been of idle work, or concealments.
+func TestCarriedViolationsLeaveTheAnswersClaimAlone(t *testing.T) {
+	w := newWorld(3)
+	w.carried = 30
+	var broken error
+	if s := get[standing.Standing](t, w.freshConsole(t), "/standing"); s.Claims.Answers.State == standing.Violated {
+		broken = errors.New("the answers claim is violated")
+	}
+	knownbug.Shows(t, broken, "is violated")
 }
 
 func TestTheFiguresReadAsTrue(t *testing.T) {

@@ -2,8 +2,11 @@ package epochlog
 
 import (
 	"context"
+	"net/http"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -16,20 +19,21 @@ type Witnessed struct {
 }
 
 // AskOffices asks about the witnesses of the offices that work in the given epoch, or later. It leaves out the one named
-// except, if any.
+// except, if any. It asks them all at once, or those that hang could let the caller's reading go stale.
 func AskOffices(ctx context.Context, self *node.Self, epoch uint64, except string) (w Witnessed) {
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
+	defer cancel()
 	directory := self.Accord().Directory()
-	for _, name := range directory.NamesSince(wire.Office, epoch) {
-		if name == except {
-			continue
-		}
+	names := slices.DeleteFunc(slices.Clone(directory.NamesSince(wire.Office, epoch)), func(name string) bool { return name == except })
+	responses := make([]*http.Response, len(names))
+	parallel.Each(names, func(i int, name string) {
 		n, _ := directory.Node(name)
-		asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
-		response, err := ledger.AskConsole(asking, self, n)
-		cancel()
-		if err != nil {
+		responses[i], _ = ledger.AskConsole(ctx, self, n) // nil if it does not answer
+	})
+	for i, name := range names {
+		if responses[i] == nil {
 			w.Unasked = append(w.Unasked, name)
-		} else if response.Header.Get(ConflictHeader) != "" {
+		} else if responses[i].Header.Get(ConflictHeader) != "" {
 			w.Conflicts = append(w.Conflicts, "A witness of "+name)
 		}
 	}
