@@ -28,6 +28,10 @@ type charge struct {
 	freed uint64
 }
 
+// paddedPrompt and paddedMetadata return what each takes in an opening. Up to 1 KiB besides the prompt is not counted.
+func paddedPrompt(size int) int64   { return int64(wire.PowerOfTwo(uint64(max(size, wire.ShortPrompt)))) }
+func paddedMetadata(size int) int64 { return int64(wire.PowerOfTwo(uint64(size))) &^ (2<<10 - 1) }
+
 // beyond returns by how much an opening's size exceeds the ordinary.
 func beyond(r *relay.Room, size int64) int64 { return max(size-max(r.Ordinary, wire.SmallBody), 0) }
 
@@ -73,7 +77,7 @@ func (o *openings) age(r *relay.Room) {
 func (s *session) settleOpening(x *exchange) {
 	size := int64(0)
 	if x.size > 0 {
-		size = int64(x.prompt) + int64(x.transcript.Extent().Metadata)
+		size = paddedPrompt(int(x.prompt)) + paddedMetadata(int(x.transcript.Extent().Metadata))
 	}
 	if size > wire.SmallBody || x.charged.bytes > 0 {
 		s.openings.settle(s.relay.Room(), x.call.Client, x.charged, size)

@@ -24,3 +24,13 @@ Checkers have always taken any number of zeros, and the largest opening is as it
 So an epoch's 250 chats take 4.4 MB, and the most that an accord may ask for, 500 samples a second, takes 70 Mbit/s to each replica. `tapseal size` already allowed for the largest opening in every sample.
 
 **Test.** `TestABlobsSizeIsPadded`.
+
+## The padding at first filled the replicas
+
+**Found by** an independent test of this fix. With two replayers down, one client sent prompts just over 2 MiB until it got 429. Their openings took 112 of the replicas' 125 free MiB, and everybody got 503. With prompts just under that size they took 67.
+
+**Cause.** A tap [charged its clients](long-prompts-fill-the-replicas.md) for the sizes without padding, which can be half as much. An answer of 20 KB of metadata was not charged at all, and took 49 KiB.
+
+**Fix.** It charges the padded sizes. So where room is short, long prompts are refused up to twice as soon.
+
+**Tests.** `TestAPromptIsChargedWithItsPadding` and `TestOneClientsLongAnswersKeepNoOtherClientOut`.

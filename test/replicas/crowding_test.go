@@ -41,11 +41,11 @@ func TestOneClientsLargeOpeningsKeepNoOtherClientOut(t *testing.T) {
 func TestABurstOfLongPromptsIsServedAsFarAsItsOpeningsFit(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
-		c := start(t, shape{replicas: 3, taps: 2, smallDisks: true}, "--vaults=3", "--epoch=5s", "--samples=100", "--policy=probe=1000h")
+		c := start(t, shape{replicas: 3, taps: 2, smallDisks: true}, "--vaults=3", "--epoch=5s", "--samples=60", "--policy=probe=1000h")
 		c.leaveFree(reserve*3/2+9<<20, "replica")
 		time.Sleep(2 * time.Second)
 		answers, served := make([]bubble.Answer, 32), 0
-		long := func(i int) string { return fmt.Sprint(i, strings.Repeat("a", 1<<20)) }
+		long := func(i int) string { return fmt.Sprint(i, strings.Repeat("a", 1<<20-1000)) } // 1 MiB in an opening
 		var clients sync.WaitGroup
 		for i := range answers {
 			clients.Go(func() { answers[i] = c.Post(c.Names("tap")[i%2], bubble.Request(long(i), 1, false)) })
@@ -133,4 +133,20 @@ func TestLongPromptsAreServedWhileNoOfficeDraws(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A prompt just over a power of two takes twice its size in an opening.
+func TestAPromptIsChargedWithItsPadding(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--vaults=3", "--samples=100", "--policy=probe=1000h")
+		c.leaveFree(reserve*3/2+3<<20, "replica")
+		time.Sleep(2 * time.Second)
+		if a := c.Post("tap-0", bubble.Request(strings.Repeat("a", 1<<20), 1, false)); a.Status != http.StatusTooManyRequests {
+			t.Errorf("a prompt whose opening takes 2 MiB got status %d, with room for 1.5", a.Status)
+		}
+		if a := c.Post("tap-0", bubble.Request(strings.Repeat("a", 1<<20-1000), 1, false)); !a.Whole() {
+			t.Errorf("a prompt whose opening takes 1 MiB got status %d", a.Status)
+		}
+	})
 }
