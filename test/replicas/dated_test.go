@@ -54,6 +54,7 @@ func TestNoAnswerIsLostToASealThatOnlyTheFourthReplicaHasWhateverTheClocksSay(t 
 				answer := c.wantServiceSoon()
 				c.WaitClosed(c.Progress().Sealed + 2)
 				c.WantSealed(answer)
+				c.wantNoRecordsLost("no lane has two histories")
 			})
 		})
 	}
