@@ -81,7 +81,7 @@ func TestTheOperatorsStatusSaysWhyATapRefusesAndWhomToCall(t *testing.T) {
 
 		c.Kill("replica", "tap", "office", "checker")
 		c.Restart("replica", "tap", "office", "checker-0", "checker-1")
-		waitFor("ledger", health.Behind, "hear from checker-2", "call "+c.Node("checker-2").Party)
+		waitFor("ledger", health.Behind, "hear from office-0", "call "+c.Node("office-0").Party) // It must not learn that a checker is away.
 		c.Restart("checker-2")
 		waitFor("ledger", health.OK)
 	})
