@@ -285,6 +285,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A tap that had stood still blamed its gateways](paused-tap-blames-its-gateways.md)
 - [A busy tap accused the operator of signalling](busy-tap-finds-signalling.md)
 - [A link's time without a gateway counted only if requests came](unserved-time-needs-requests.md)
+- [Vaults that clients had filled were charged as an outage](clients-fill-vaults-and-operator-is-charged.md)
 - [A lying replica could move an epoch's time into the next](backdated-seal-moves-an-epoch.md)
 - [The checkers were blamed when the replicas could save no votes](checkers-charged-for-ledger.md)
 - [The checkers were blamed for openings that the replicas had lost](checkers-charged-for-lost-openings.md)
