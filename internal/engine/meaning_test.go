@@ -132,7 +132,8 @@ func TestMessagesThatTheEngineWouldRefuseOrGarbleAreAnsweredAsMeant(t *testing.T
 	m := describe(t, s)
 	pool := newPool(t, m, 0, s)
 	for sent, meant := range map[string]string{
-		strings.Replace(plainPrompts[0], "}]}", `},{"role":"assistant","content":""}]}`, 1): plainPrompts[0],
+		strings.Replace(plainPrompts[0], "}]}", `},{"role":"assistant","content":""}]}`, 1):                          plainPrompts[0],
+		strings.Replace(plainPrompts[0], "}]}", "}"+strings.Repeat(`,{"role":"assistant","content":""}`, 2)+"]}", 1): plainPrompts[0],
 		afterCall(`{\"city\":\"Os`): afterCall(`{\"INVALID_JSON\":\"{\\\"city\\\":\\\"Os\"}`),
 		lateSystemPrompt:            strings.NewReplacer(lateSystem, "", "brief.", `brief.\n\nThe date has changed.`).Replace(lateSystemPrompt),
 	} {

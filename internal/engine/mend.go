@@ -28,13 +28,18 @@ func mended(x *link.Exchange, p *wire.Profile) *link.Exchange {
 	return &changed
 }
 
-// withoutEmptyEnd leaves out a last message from the assistant that has nothing in it. To continue that is to begin a new one, but
+// withoutEmptyEnd leaves out the last messages from the assistant that have nothing in them. To continue one is to begin a new one, but
 // llama.cpp would leave out the turn's header, and the model would write it into the answer.
 func withoutEmptyEnd(messages []byte) []byte {
-	if before, ok := bytes.CutSuffix(messages, []byte(`,{"role":"assistant","content":""}]}`)); ok {
-		return slices.Concat(before, []byte("]}"))
+	const empty = `,{"role":"assistant","content":""}`
+	if !bytes.HasSuffix(messages, []byte(empty+"]}")) {
+		return messages
 	}
-	return messages
+	before := messages[:len(messages)-len("]}")]
+	for more := true; more; {
+		before, more = bytes.CutSuffix(before, []byte(empty))
+	}
+	return slices.Concat(before, []byte("]}"))
 }
 
 // withWholeArguments wraps the arguments of each call that are no JSON object, as the Messages API does. An answer that reaches its

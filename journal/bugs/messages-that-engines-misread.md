@@ -8,6 +8,8 @@
 
 **Fix.** The new dialects rewrite them, in `mend.go`. System messages are joined only if the profile's test shows that the template has no place for a late one.
 
+At first only one empty message was left out, so two in a row still gave the header. A test of the fix found that.
+
 **Cost.** Joining changes the start of the prompt, so each new reminder defeats the prefix cache under such a template.
 
 **Test.** `TestMessagesThatTheEngineWouldRefuseOrGarbleAreAnsweredAsMeant` and `TestWhatADialectMendsNeverChanges`.
