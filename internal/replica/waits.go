@@ -150,8 +150,12 @@ func (g *guard) checkMayDecide(state rules.State, slot evidence.Slot, value []by
 	if freed == nil || freed.slot != slot {
 		freed = &freedSlot{slot: slot}
 	}
-	if given := state.GivenUp(slot, value, waits); len(given) > 0 {
-		g.freed.Store(&freedSlot{slot, slices.Compact(slices.Sorted(slices.Values(slices.Concat(freed.givenUp, given))))})
+	given, passes := state.GivenUp(slot, value, waits)
+	if len(given) > 0 {
+		freed = &freedSlot{slot, slices.Compact(slices.Sorted(slices.Values(slices.Concat(freed.givenUp, given))))}
+		g.freed.Store(freed)
+	}
+	if passes {
 		return nil
 	}
 	if left := slices.DeleteFunc(waits, func(w recovery.Wait) bool { return slices.Contains(freed.givenUp, w.Node) }); freed.givenUp != nil {

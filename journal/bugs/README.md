@@ -142,6 +142,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Old, empty or unmounted disks
 
+- [Replicas that restarted after a slow spell took the epoch for younger than it was](restart-forgets-the-epochs-age.md)
 - [Serving during a cold start's wait lost answers, hid training and stopped links](serving-in-a-wait.md)
 - [A restore undid a root, a bundle, a roster or a withdrawal that had been shown](shown-facts-lost-in-a-restore.md)
 - [A late replica's records turned a loss into concealment](late-replica-turns-a-loss-into-concealment.md)

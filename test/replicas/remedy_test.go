@@ -231,3 +231,25 @@ func TestGivingUpOneOfTwoAwaitedNodesFinishesNoSeal(t *testing.T) {
 		c.wantServiceSoon()
 	})
 }
+
+func TestAReplicaAndACheckerThatAreGoneCanBeReplacedInTurnBehindAHalfDecidedSeal(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := startImpatient(t)
+		c.WaitClosed(1)
+		heal := c.Isolate("office", "checker")
+		c.waitReason("replica-0", "until an office or a checker answers")
+		c.Crash(c.Names()...)
+		heal()
+		c.Restart(c.allBut("replica-3", "checker-2")...)
+		c.waitAnswering("replica-0", "replica-1", "replica-2")
+		_ = c.proposeOnce(c.NewKey("replica-3"))
+		_ = c.proposeOnce(c.NewKey("checker-2")) // With that the seal can be finished.
+		for _, gone := range []string{"replica-3", "checker-2"} {
+			_, err := c.ForceAmend(c.NewKey(gone))
+			c.must(err)
+			c.Restart(gone)
+		}
+		c.wantServiceSoon()
+	})
+}

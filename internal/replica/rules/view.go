@@ -64,15 +64,17 @@ func (s State) EndDoubt(size func(wire.LaneID) uint64) kv.Txn {
 
 // GivenUp returns those of the nodes that hold up a slot which its value retires, moves or gives a new key, if that is a valid
 // amendment. Nothing else ends the wait for a node that is gone for good. Both parties have then signed that what it
-// remembers is given up. If replicas are awaited it must give up one of those, since they may have a rival.
-func (s State) GivenUp(slot evidence.Slot, value []byte, waits []recovery.Wait) []string {
+// remembers is given up.
+//
+// It also reports whether that lets the amendment pass. If replicas are awaited it must give up one of those, since they may have a rival.
+func (s State) GivenUp(slot evidence.Slot, value []byte, waits []recovery.Wait) (names []string, passes bool) {
 	m, before := new(wire.Amendment), s.certifiedAccord()
 	if slot != s.NextSlot(evidence.Chain, 0) || wire.Unmarshal(value, m) != nil || s.CheckAmendment(m) != nil {
-		return nil
+		return nil, false
 	}
 	after, err := before.Amend(m)
 	if err != nil {
-		return nil
+		return nil, false
 	}
 	given := slices.DeleteFunc(slices.Clone(waits), func(w recovery.Wait) bool {
 		was, _ := before.Directory().Node(w.Node)
@@ -80,8 +82,5 @@ func (s State) GivenUp(slot evidence.Slot, value []byte, waits []recovery.Wait) 
 		return is.Key == was.Key && is.Addr == was.Addr
 	})
 	isReplica := func(w recovery.Wait) bool { return w.Reason == recovery.MayRememberASlot }
-	if slices.ContainsFunc(waits, isReplica) && !slices.ContainsFunc(given, isReplica) {
-		return nil
-	}
-	return recovery.Names(given)
+	return recovery.Names(given), len(given) > 0 && slices.ContainsFunc(waits, isReplica) == slices.ContainsFunc(given, isReplica)
 }
