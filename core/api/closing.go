@@ -78,7 +78,7 @@ func (c *conn) timeUp() {
 }
 
 // delivering reports whether the connection's first bytes, up to some count, may still be on their way to a client for
-// whom the server should wait.
+// whom the server should wait. A balancer may have any address.
 func (c *conn) delivering(count int64) bool {
 	s := c.server
 	if c.closed || count <= c.confirmed {
@@ -99,7 +99,7 @@ func (c *conn) delivering(count int64) bool {
 	case c.http2 == nil: // Nothing watches this process, and the client sends nothing that would cause a reset.
 		return false
 	}
-	return c.socket.nearby && held >= leastHeld && c.w.now.Sub(c.moved) < patience
+	return (c.socket.nearby || s.steered() || s.draining.Load()) && held >= leastHeld && c.w.now.Sub(c.moved) < patience
 }
 
 // delivering reports whether a drain that has no calls left to wait for must wait for an answer to arrive. It finishes the

@@ -8,7 +8,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,8 +48,13 @@ func TestBytesThatCrossAClosingDoNotResetItsAnswer(t *testing.T) {
 
 // onFakeClock starts a server on a simulated network. It returns a function that connects to it.
 func onFakeClock(ctx context.Context, t *testing.T, o api.Options) (dial func(string) net.Conn, calls chan *api.Call, ended chan error) {
+	return onFakeClockAt(ctx, t, "127.0.0.1", o)
+}
+
+func onFakeClockAt(ctx context.Context, t *testing.T, ip string, o api.Options) (dial func(string) net.Conn, calls chan *api.Call, ended chan error) {
 	network := sim.NetworkOf(t)
 	address, machine := network.FreeAddr(), network.Add("machine", "").NewProcess()
+	machine.SetIP(net.ParseIP(ip))
 	l, err := machine.Listen(address)
 	if err != nil {
 		t.Fatal(err)
@@ -108,6 +115,65 @@ func TestADrainWaitsForAnAnswerThatABalancerMayHold(t *testing.T) {
 	}
 }
 
+func TestADrainWaitsForABalancerWhoseAddressIsNotPrivate(t *testing.T) {
+	for name, o := range map[string]api.Options{"that polls": {}, "that does not": {Linger: time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				o.Drain = 15 * time.Minute
+				dial, calls, ended := onFakeClockAt(ctx, t, "100.64.0.1", o)
+				if o.Linger == 0 {
+					io.ReadAll(dial("GET /health/haproxy HTTP/1.0\r\n\r\n"))
+				}
+				conn := dial(head(len(unstreamed)) + unstreamed)
+				answerWith(await(t, calls), 2<<20)
+				stop()
+				time.Sleep(100 * time.Second)
+				if len(ended) > 0 {
+					t.Error("the server has gone, and its client has read nothing")
+				}
+				conn.Close()
+				<-ended
+			})
+		})
+	}
+}
+
+// Node's own client lets a paused stream's window fill, and goes on using the connection.
+func TestARequestThatIsPutOffDoesNotWaitForAPausedStream(t *testing.T) {
+	for name, recovers := range map[string]bool{"while the server fails": false, "once it serves again": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				var failing atomic.Bool
+				dial, calls, _ := onFakeClock(t.Context(), t, api.Options{Balanced: true, Serves: func() bool { return !failing.Load() }})
+				conn := dial(http2.ClientPreface)
+				node := greet(t, conn, conn)
+				node.post(1, unstreamed)
+				answerWith(await(t, calls), 100_000)
+				failing.Store(true)
+				time.Sleep(5 * time.Second)
+				node.post(3, unstreamed)
+				time.Sleep(10 * time.Millisecond)
+				failing.Store(!recovers)
+				conn.SetReadDeadline(time.Now().Add(10 * time.Second))
+				for told := false; !told; {
+					frame, err := node.ReadFrame()
+					if err != nil {
+						t.Fatalf("got %v; want word to send stream 3 again", err)
+					}
+					away, ok := frame.(*http2.GoAwayFrame)
+					told = ok && away.LastStreamID == 1
+				}
+				conn.SetReadDeadline(time.Now().Add(10 * time.Second))
+				node.WriteWindowUpdate(0, 1<<20)
+				node.WriteWindowUpdate(1, 1<<20)
+				node.awaitEnds(1)
+			})
+		})
+	}
+}
+
 // The client will make room in its window, and that would reset a closed socket, with all that a balancer holds.
 func TestAnHTTP2ClientMayPauseForLongOverAnAnswerThatABalancerHolds(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
@@ -123,6 +189,23 @@ func TestAnHTTP2ClientMayPauseForLongOverAnAnswerThatABalancerHolds(t *testing.T
 			if got := metric(t, registry, "tapseal_http_connections"); got != open {
 				t.Errorf("%v connections are open, want %v", got, open)
 			}
+		}
+	})
+}
+
+// nginx closes the client's connection as soon as the server has shut its end.
+func TestAConnectionIsNotIdleWhileABalancerMayHoldItsAnswer(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		dial, calls, _ := onFakeClock(t.Context(), t, api.Options{})
+		conn := dial(http2.ClientPreface)
+		c := greet(t, conn, conn, window(1<<20))
+		c.WriteWindowUpdate(0, 1<<20)
+		c.post(1, unstreamed)
+		answerWith(await(t, calls), 500_000)
+		time.Sleep(50 * time.Minute)
+		conn.SetDeadline(time.Now().Add(time.Second))
+		if _, err := io.ReadAll(conn); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the server has shut its end: %v", err)
 		}
 	})
 }

@@ -348,7 +348,7 @@ func (c *conn) expire() {
 	}
 	if !c.closed && c.isDue(c.active.Add(idleTimeout)) {
 		c.active = c.w.now
-		if !busy && !c.socket.isBehind(0) { // A client that is still reading its last answer is not idle.
+		if !busy && !c.socket.isBehind(0) && !c.delivering(c.written) { // A client that is still reading its last answer is not idle.
 			c.protocol.end()
 		}
 	}

@@ -3,17 +3,19 @@ package api
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
 )
 
-// dismiss asks the client to begin no more streams here, if it is time to (RFC 9113, 6.8). Those that it has begun go
-// on.
+// dismiss asks the client to begin no more streams here, if it is time to (RFC 9113, 6.8). Those that it has begun go on.
+// A request that was put off waits for those, but not for one that is behind: its client may never read it.
 func (c *http2Conn) dismiss() {
 	c.askForDrain()
 	due := c.finalID < math.MaxInt32 || c.server.sendsAway(&c.socket) || c.outstayed()
-	if c.dismissed || c.over() || !due || c.lastID == 0 || len(c.open) > 0 && (c.python || c.fragile && c.finalID < math.MaxInt32) {
+	heldUp := c.lastID > c.finalID && slices.ContainsFunc(c.ready, func(st *stream) bool { return len(st.unsent) > 0 })
+	if c.dismissed || c.over() || !due || c.lastID == 0 || len(c.open) > 0 && (c.python || c.fragile && c.finalID < math.MaxInt32 && !heldUp) {
 		return
 	}
 	if c.python { // It sends a request that crosses this frame again, but only if the frame rules that request out.
@@ -50,8 +52,7 @@ func (c *http2Conn) sendAway(pings uint32) {
 // In a drain's second half its open streams go on. On a server that cannot serve they might wait for half a minute, while
 // the balancer has another that can. So they get their errors.
 func (c *http2Conn) putsOff(id uint32) bool {
-	s := c.server
-	switch since := s.failingSince.Load(); {
+	switch s, since := c.server, c.server.failingSince.Load(); {
 	case len(c.open) == 0 || c.finalID < math.MaxInt32:
 	case c.fragile && since != nil && c.socket.stranded() && s.steered() && c.isDue(since.Add(firstCall)):
 		c.finalID = c.lastID

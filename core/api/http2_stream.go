@@ -39,12 +39,10 @@ func (c *http2Conn) begin(f *http2.MetaHeadersFrame) error {
 	malformed, size := !ok || st.method == "" || f.PseudoValue("scheme") == "", uint32(0)
 	for _, field := range f.Fields {
 		size += field.Size()
+		forbidden := slices.Contains(connectionHeaders, field.Name) || field.Name == "te" && field.Value != "trailers"
+		malformed = malformed || forbidden || !field.IsPseudo() && !st.add(field.Name, field.Value)
 	}
 	tooLarge := f.Truncated || size > maxHeader
-	for _, field := range f.RegularFields() {
-		forbidden := slices.Contains(connectionHeaders, field.Name) || field.Name == "te" && field.Value != "trailers"
-		malformed = malformed || forbidden || !st.add(field.Name, field.Value)
-	}
 	if malformed && !tooLarge {
 		return http2.StreamError{StreamID: st.number, Code: http2.ErrCodeProtocol}
 	} else if c.putsOff(st.number) {
@@ -61,8 +59,7 @@ func (c *http2Conn) begin(f *http2.MetaHeadersFrame) error {
 		return nil
 	} else if !st.admit() {
 		return nil
-	}
-	if st.awaitsContinue {
+	} else if st.awaitsContinue {
 		c.inform(st, http.StatusContinue)
 	}
 	st.ended = false
@@ -200,8 +197,7 @@ func (c *http2Conn) awaitWindow(st *stream) {
 }
 
 // windowExpired gives a stream that is behind more time, or resets it. One with no call waits only beside one that has.
-// Under a release schedule, room that a client
-// makes is used only at the next tick. That excuse is limited, so that nobody can tie up calls or memory by trickling.
+// Under a release schedule, a client's room is used only at the next tick. That excuse is limited, since trickling ties up calls and memory.
 func (c *http2Conn) windowExpired(st *stream) {
 	const leastRate = 1 << 10 // bytes a second
 	s, sent := c.server, st.sent
@@ -215,6 +211,9 @@ func (c *http2Conn) windowExpired(st *stream) {
 		time.Since(st.began) < longestWait && !s.shortOfMemory()
 	if waitsForTicks || len(c.socket.openCalls()) > 0 && s.mayWait(st.began, st.moved) {
 		c.awaitWindow(st)
+		if c.lastID > c.finalID { // Requests that were put off must not wait for it.
+			c.dismiss()
+		}
 		return
 	}
 	c.control(http2.FrameRSTStream, st.number, uint32(http2.ErrCodeCancel))

@@ -85,3 +85,29 @@ func TestHAProxyCutsNoStreamOfATapThatStallsForUnderFiveSeconds(t *testing.T) {
 		balancer.WantWhole(t, <-results, time.Time{})
 	})
 }
+
+// A frozen tap's kernel accepts thousands of connections, and closes none. This nginx has room for 500 clients.
+func TestClientsThatGiveUpOnAFrozenTapDoNotFillNginx(t *testing.T) {
+	eachAtOnce(t, []setUp{nginxStream}, func(t *testing.T, c *harness.Cluster, url string) {
+		c.Pause("tap-0")
+		defer c.Resume("tap-0")
+		address := strings.TrimPrefix(url, "https://")
+		for range 1500 {
+			if conn, err := net.Dial("tcp", address); err == nil {
+				time.Sleep(5 * time.Millisecond)
+				conn.Close()
+			}
+		}
+		harness.Eventually(t, "an answer from the other tap", func() bool {
+			conn, err := net.Dial("tcp", address)
+			if err != nil {
+				return false
+			}
+			defer conn.Close()
+			_ = conn.SetDeadline(time.Now().Add(2 * time.Second))
+			_, _ = conn.Write([]byte("GET /health HTTP/1.0\r\n\r\n"))
+			n, _ := conn.Read(make([]byte, 1))
+			return n > 0
+		})
+	})
+}

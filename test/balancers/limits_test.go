@@ -82,3 +82,33 @@ func TestNoExampleIsStricterThanALink(t *testing.T) {
 		all.Wait()
 	})
 }
+
+// A proxy that ends TLS takes a connection for idle once its kernel has the answer. If it then closed that, a paused
+// client's next frame would cause a reset, and lose the rest.
+func TestNoExampleClosesOnAReaderWhoseAnswerIsInTheKernel(t *testing.T) {
+	eachAtOnce(t, []setUp{nginxHTTPS, traefikHTTPS}, func(t *testing.T, c *harness.Cluster, url string) {
+		authority, err := os.ReadFile(filepath.Join(c.Dir, "ca.pem"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(authority)
+		transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
+		defer transport.CloseIdleConnections()
+		reused := false
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { reused = info.Reused }})
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url+"/v1/models", nil)
+		for _, pause := range []time.Duration{0, 190 * time.Second} { // Traefik's default is the longer, at three minutes.
+			time.Sleep(pause)
+			response, err := transport.RoundTrip(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, _ = io.Copy(io.Discard, response.Body)
+			response.Body.Close()
+		}
+		if !reused {
+			t.Error("the proxy has closed the connection")
+		}
+	})
+}

@@ -61,6 +61,9 @@ func (n *Network) Add(name, dir string) *Machine {
 // NewProcess returns a new process on the machine.
 func (m *Machine) NewProcess() *Process { return &Process{Machine: m, dir: m.Dir} }
 
+// SetIP sets the address from which the machine's later connections come.
+func (m *Machine) SetIP(ip net.IP) { m.net.change(func() { m.ip = ip }) }
+
 // SetOff cuts or restores the machine's power, as its network sees it. See also [Process.Die] and [disktest.Disk.LosePower].
 func (m *Machine) SetOff(off bool) { m.net.change(func() { m.off = off }) }
 
