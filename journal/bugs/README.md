@@ -742,6 +742,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 - [Closing a connection reset its last answer](closing-resets-its-answer.md)
 - [An orderly restart cut the downloads that HAProxy still held](restart-cuts-what-haproxy-holds.md)
+- [A drain did not wait for a balancer whose address was not private](drain-ignores-a-balancer-at-a-public-address.md)
+- [Requests that were put off waited for a paused stream](put-off-request-waits-for-a-paused-stream.md)
+- [The proxies that end TLS took a paused reader for idle](proxies-idle-timeouts-cut-a-paused-reader.md)
+- [One frozen tap filled the guide's nginx](frozen-tap-fills-nginx.md)
+- [On a slow line, a drain fails a few of httpx's HTTP/2 requests](httpx-request-crosses-a-drains-goaway.md)
 - [A failing tap closed new connections before their first request](failing-tap-closes-new-connections.md)
 - [Python's HTTP/2 client stayed on a tap that was cut off](python-stays-on-a-failing-tap.md)
 - [An HTTP/2 connection was not read while a write waited](http2-is-not-read-while-blocked.md)
