@@ -90,7 +90,7 @@ func TestAnEpochThatDoesNotFitIsAuditedInParts(t *testing.T) {
 		for client := range 4 {
 			clients.Go(func() {
 				for i := client; i < len(answers); i += 4 {
-					answers[i] = c.Post("tap-0", bubble.Request(fmt.Sprint(i, strings.Repeat("a", 2<<20)), 20, false))
+					answers[i] = c.Post("tap-0", bubble.Request(fmt.Sprint(i, strings.Repeat("a", 2<<20-1000)), 20, false)) // 2 MiB in an opening
 				}
 			})
 		}
