@@ -25,3 +25,12 @@ The gate now upgrades from 0.2.0 under load, goes back, upgrades again, and rais
 | A tap's µs for a token | 7.18, 7.07, 6.98 | 6.73, 7.03, 6.98 |
 
 No cost shows, and no gain is claimed.
+
+With `--pace 0 --rate 40000 --duration 10s` and 99de4490, the host withheld over half a core in every run, so the delays cannot be compared. Every sample matched.
+
+| | 0.2.0 | New |
+|---|---|---|
+| Added p99, ms | 717, 46, 22 | 414, 30, 37 |
+| Requests that got no whole answer, of 400,000 | 34,060, 696, 0 | 12,922, 0, 0 |
+| Cores withheld | 5.9, 1.7, 0.7 | 3.5, 0.5, 3.5 |
+| Added cores | 6.6, 6.6, 6.0 | 6.2, 7.1, 6.0 |

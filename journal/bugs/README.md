@@ -607,6 +607,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Retaining and pruning text
 
+- [A vault could promise a recipe a chunk that it was sifting out](recipe-counts-on-a-sifted-chunk.md)
 - [Text stayed for as long as the newest in its file](text-outlives-its-term.md)
 - [A short fault of the disk stranded all spare files](disk-fault-strands-spares.md)
 - [Refusing a large prompt held up a gateway's frames](refusal-hashes-a-large-prompt.md)

@@ -133,7 +133,7 @@ func (s *Store) Holds(sources []shard.Segment) bool {
 		if name := sectionOf(source); i == 0 || name != sectionOf(sources[i-1]) {
 			files = s.filesBySection[name]
 		}
-		holds := func(f fileSection) bool { return f.section.blocks.has(source.Start) && f.dependable() }
+		holds := func(f fileSection) bool { return f.section.blocks.has(source.Start) && f.dependable() && !f.sifting }
 		if !slices.ContainsFunc(files, holds) {
 			return false
 		}

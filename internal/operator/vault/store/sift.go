@@ -195,18 +195,20 @@ func (s *Store) replaceSifted(f *file, was, x *index, text expiredText) error {
 	defer s.maintenance.Unlock()
 	s.mu.Lock()
 	unchanged := f.index == was && s.siftable(f) && !s.neededAgain(text)
+	f.sifting = unchanged // No recipe can count on the file until this is over.
 	s.mu.Unlock()
 	if !unchanged {
 		return nil
 	}
 	// No crash may leave the old index beside the new content. If anything fails, whoever next wants the index scans the file.
-	if err := errors.Join(s.removeIndex(f), s.removeTally(f), s.disk.SyncNames()); err != nil {
+	err := errors.Join(s.removeIndex(f), s.removeTally(f), s.disk.SyncNames())
+	s.mu.Lock()
+	f.sifted, f.sifting = f.sifted || err == nil, err == nil
+	s.mu.Unlock()
+	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	f.sifted, f.sifting = true, true
-	s.mu.Unlock()
-	err := s.disk.Rename(siftDraft, f.name(shardsSuffix))
+	err = s.disk.Rename(siftDraft, f.name(shardsSuffix))
 	if err != nil && isAbsent(s.disk, siftDraft) { // A rename may fail after it has taken effect.
 		if size, _ := s.disk.Size(f.name(shardsSuffix)); size == x.size {
 			err = nil

@@ -178,3 +178,48 @@ func TestAFileThatReadsAsDamagedIsNotSifted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// watchedDisk calls a function before each change of names is synced or made.
+type watchedDisk struct {
+	disk.Disk
+	before func()
+}
+
+func (d *watchedDisk) SyncNames() error {
+	d.before()
+	return d.Disk.SyncNames()
+}
+
+func (d *watchedDisk) Rename(from, to string) error {
+	d.before()
+	return d.Disk.Rename(from, to)
+}
+
+// A gateway that lags may store a recipe at any moment, and is told whether its chunks will stay.
+func TestNoRecipeIsPromisedAChunkThatIsBeingSiftedOut(t *testing.T) {
+	d := &watchedDisk{disktest.New(), func() {}}
+	s, _ := Open(d)
+	chunk := func(start, born uint64) *shard.Shard {
+		h := &shard.Shard{Block: start, Limit: 10, Shape: shard.ShapeFor(9), Born: born, Data: []byte("a chunk")}
+		h.Segment = shard.Segment{Stream: shard.Stream{Conn: stream.Conn, Kind: shard.Shared}, Start: start}
+		return h
+	}
+	old, fresh := chunk(0, 1), chunk(2, 9)
+	holds := func(h *shard.Shard) bool { return s.Holds([]shard.Segment{h.Segment}) }
+	err := errors.Join(s.Put(old.Append(nil), fresh.Append(nil)), endEpoch(s, 1), endEpoch(s, 2))
+	s.RaiseFloor(2, func(wire.LaneID) uint64 { return 30 })
+	steps := 0
+	d.before = func() {
+		if isAbsent(d, siftDraft) {
+			return
+		}
+		steps++
+		if holds(old) {
+			t.Error("the store vouches for a chunk that it has decided to drop")
+		}
+	}
+	err = errors.Join(err, endEpoch(s, 3), endEpoch(s, 4))
+	if err != nil || steps == 0 || holds(old) || !holds(fresh) {
+		t.Errorf("after %d steps, it holds the old chunk: %t, and the new: %t (%v)", steps, holds(old), holds(fresh), err)
+	}
+}
