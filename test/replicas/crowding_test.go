@@ -41,7 +41,7 @@ func TestOneClientsLargeOpeningsKeepNoOtherClientOut(t *testing.T) {
 func TestABurstOfLongPromptsIsServedAsFarAsItsOpeningsFit(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
-		c := start(t, shape{replicas: 3, taps: 2, smallDisks: true}, "--vaults=3", "--epoch=5s", "--samples=60", "--policy=probe=1000h")
+		c := start(t, shape{replicas: 3, taps: 2, smallDisks: true}, "--vaults=3", "--epoch=5s", "--samples=100", "--policy=probe=1000h")
 		c.leaveFree(reserve*3/2+9<<20, "replica")
 		time.Sleep(2 * time.Second)
 		answers, served := make([]bubble.Answer, 32), 0
