@@ -206,6 +206,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [retention-key](retention-key.md) | How is the retention key replaced without a missed reveal? | Add, use, drop; readers try each key, and the last step looks at the data |
 | [upgrades](upgrades.md) | How do two builds get along, and how is a certificate renewed? | Versions in the nodes' certificates; a gateway waits for its taps; polling |
 | [level-two](level-two.md) | What does the first real upgrade by levels need, and what did its fixes cost? | Level 2 for new accords, and the last release's own program in the gate |
+| [checks-of-the-first-fixes](checks-of-the-first-fixes.md) | What did independent tests find in the first fixes of 0.3.0? | Nine of them broke something; the open finds and the leads |
 | [levels](levels.md) | How can nine parties upgrade one at a time, and go back? | A level in the accord, which an amendment raises; a second one for taps and clients |
 | [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them. **Its store was replaced by [certificates](certificates.md)** |
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte. **Its single key was replaced by [two-draw-keys](two-draw-keys.md)** |
