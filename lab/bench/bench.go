@@ -54,6 +54,7 @@ type Bench struct {
 
 // New starts both clusters. With a pace of 0 the model runs as fast as it can.
 func New(ctx context.Context, s Setup, pace float64, duration time.Duration, log io.Writer) (_ *Bench, err error) {
+	s.Engines.Pace = pace
 	b := &Bench{Pace: pace, Duration: duration, Log: log, setup: s}
 	paced := fmt.Sprint("--pace=", pace)
 	bare := s

@@ -8,7 +8,7 @@
 // Read bench.go first, for the comparison and the search for the highest rate. trial.go runs one trial,
 // host.go says how good the machine was meanwhile, and cluster.go starts a cluster and checks its audit.
 // proxy.go puts an ordinary proxy in the audit's place. report.go has the measurements on offer, and figures.go their summary.
-// where.go and slowest.go say where a trial's time went. distant.go puts the cluster across an imitated network.
+// engines.go has the stand-in as an outside engine. where.go and slowest.go say where a trial's time went. distant.go puts the cluster across an imitated network.
 package bench
 
 import (
@@ -49,6 +49,8 @@ type Setup struct {
 	Flags     []string // for "tapseal up"
 	Proxy     string   // "nginx", "haproxy" or "smg": [New] then measures that program in place of the audit
 
+	Engines Engines
+
 	ServerCores Cores // to which the nodes and proxies are confined
 	LoadCores   Cores // to which the generators are
 
@@ -86,6 +88,7 @@ type Cluster struct {
 	name              string             // for reports
 	target            []string           // the flags that point a generator at it
 	proxies           []*cluster.Process // in front of its links, if any
+	engines           []*cluster.Process // under [Setup.Engines]
 	link              *distance.Link     // under [Setup.Distance]
 	binary, generator string
 	loadCores         Cores
@@ -107,13 +110,7 @@ func (s Setup) Start(ctx context.Context, flags ...string) (_ *Cluster, err erro
 	c := &Cluster{Dir: site.Dir(filepath.Join(dir, "cluster")), binary: s.Binary, generator: cmp.Or(s.Generator, s.Binary)}
 	c.name, c.target, c.loadCores = "audited", []string{"--dir", string(c.Dir)}, s.LoadCores
 	argv := slices.Concat([]string{s.Binary, "up", "--dir", string(c.Dir), "--no-restart", "--epoch=5s"}, s.Flags, flags)
-	argv = s.ServerCores.confine(argv...)
-	if s.Distance == nil {
-		err = c.launch(ctx, argv)
-	} else {
-		err = c.startDistant(ctx, *s.Distance, argv)
-	}
-	if err != nil {
+	if err := c.start(ctx, s, s.ServerCores.confine(argv...)); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -121,6 +118,26 @@ func (s Setup) Start(ctx context.Context, flags ...string) (_ *Cluster, err erro
 		c.name = "bare"
 	}
 	return c, nil
+}
+
+// start is the part of [Setup.Start] that starts processes.
+func (c *Cluster) start(ctx context.Context, s Setup, argv []string) (err error) {
+	if s.Engines.Count > 0 {
+		flags, err := c.startEngines(ctx, s.Engines)
+		if err != nil {
+			return err
+		}
+		argv = append(argv, flags...)
+	}
+	if s.Distance == nil {
+		err = c.launch(ctx, argv)
+	} else {
+		err = c.startDistant(ctx, *s.Distance, argv)
+	}
+	if err != nil || s.Engines.Count == 0 {
+		return err
+	}
+	return c.AwaitEngines(ctx)
 }
 
 // launch runs "tapseal up", and waits until it serves.
@@ -146,6 +163,9 @@ func (c *Cluster) Close() {
 	if c.up != nil {
 		c.up.Stop()
 	}
+	for _, p := range c.engines {
+		p.Stop()
+	}
 	if c.link != nil {
 		if err := c.link.Close(); err != nil {
 			slog.Warn("the tap's disk is still mounted; unmount it by hand", "folder", c.Dir, "err", err)
@@ -156,6 +176,11 @@ func (c *Cluster) Close() {
 }
 
 func (c *Cluster) await(ctx context.Context, what string, done func() (bool, error)) error {
+	return await(ctx, c.up, what, done)
+}
+
+// await calls done until that reports true, for as long as a process runs.
+func await(ctx context.Context, p *cluster.Process, what string, done func() (bool, error)) error {
 	for limit := time.After(waitTimeout); ; {
 		if ok, err := done(); ok || err != nil {
 			return err
@@ -164,8 +189,8 @@ func (c *Cluster) await(ctx context.Context, what string, done func() (bool, err
 		case <-time.After(100 * time.Millisecond):
 		case <-limit:
 			return fmt.Errorf("%w for %s", errGaveUp, what)
-		case <-c.up.Done():
-			return fmt.Errorf("up ended while waiting for %s", what)
+		case <-p.Done():
+			return fmt.Errorf("a process ended while waiting for %s", what)
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -60,6 +60,11 @@ func (c *Comparison) Figures() (f Figures) {
 		f.add(outcome, "resent", "%d", n)
 	}
 	f.add(outcome, "added_cores", "%.2f", c.OwnCores())
+	if _, outside := t.CPU[engineRole]; outside && c.Proxy == "" && !idle { // The bare server has the adapter's cost too.
+		f.add(outcome, "all_cores", "%.2f", t.Cores())
+		f.add(outcome, "gateway_us_token", "%.2f", t.TokenCost("gateway"))
+		f.add("token", "engine_us_token", "%.2f", t.TokenCost(engineRole))
+	}
 	f.add(outcome, "stolen", "%.2f", c.stolen())
 	f.add(outcome, "starved", "%v", c.stolen() > MaxStolen)
 	if c.Proxy == "" {

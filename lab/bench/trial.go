@@ -81,6 +81,9 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (_ *Trial, err error) {
 	for _, n := range c.Nodes {
 		roles[n.PID] = n.Role
 	}
+	for _, engine := range c.engines {
+		roles[engine.PID()] = engineRole
+	}
 	maps.Copy(roles, p.Watch)
 	start := time.Now().Add(timeToConnect(p.Rate))
 	var commands []*exec.Cmd
@@ -289,10 +292,10 @@ func (t *Trial) String() string {
 // Median returns the median time to an ordinary request's first token.
 func (t *Trial) Median() time.Duration { return t.Ordinary.FirstToken.At(50) }
 
-// Cores returns how many cores the servers kept busy. It leaves out the load generators.
+// Cores returns how many cores the servers kept busy. It leaves out the load generators and any outside engines.
 func (t *Trial) Cores() (cores float64) {
 	for role, used := range t.CPU {
-		if role != "load" {
+		if role != "load" && role != engineRole {
 			cores += used.Seconds() / t.Plan.Duration.Seconds()
 		}
 	}
@@ -342,8 +345,8 @@ func (t *Trial) meanAnswer() float64 {
 	return float64(tokens) / float64(t.Counts().Answered)
 }
 
-// ServerCost is the Cost of every role but the load generators.
-func (t *Trial) ServerCost() float64 { return t.Cost() - t.Cost("load") }
+// ServerCost is the Cost of every role but the load generators and any outside engines.
+func (t *Trial) ServerCost() float64 { return t.Cost() - t.Cost("load", engineRole) }
 
 // Costs describes how many cores each role kept busy. It leaves out roles that were all but idle.
 func (t *Trial) Costs() string {

@@ -58,7 +58,7 @@ func (t Threads) with(before, after resources) Threads {
 
 func (t *Trial) addThreads(f *Figures) {
 	seconds := t.Plan.Duration.Seconds()
-	for _, role := range slices.Concat(pathRoles, []string{"load"}) {
+	for _, role := range slices.Concat(pathRoles, []string{engineRole, "load"}) {
 		if threads, ok := t.Threads[role]; ok {
 			f.add("cores", role+"_cores", "%.2f", t.CPU[role].Seconds()/seconds)
 			f.add("busiest", role+"_busiest", "%.2f", threads.Busiest.Seconds()/seconds)

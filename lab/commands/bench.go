@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/bench/distance"
 	"github.com/tapseal/tapseal/lab/bench/llama"
+	"github.com/tapseal/tapseal/lab/modelserver"
 	"github.com/tapseal/tapseal/lab/noise"
 )
 
@@ -48,6 +49,9 @@ type benchCmd struct {
 	Noise     float64 `group:"The machine" placeholder:"SHARE" help:"Take this share of every core's time away in slices of about 3 ms, as a busy hypervisor does. Needs root."`
 	NoiseSeed uint64  `group:"The machine" default:"1" help:"Fixes when those slices come."`
 	Dir       string  `group:"The machine" help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
+
+	Engines int  `group:"Behind the engine adapter" placeholder:"N" help:"Run the stand-in as N servers that speak as vLLM does, as in a deployment, and not inside the gateways. This build plays them for every build, on the generators' cores."`
+	Stock   bool `group:"Behind the engine adapter" help:"Have each of their streams use a connection of its own, as without the plugin."`
 
 	distanceFlags `group:"Across a network"`
 	agentFlags
@@ -99,6 +103,8 @@ func (c *benchCmd) resolve() error {
 		return errors.New("--runs and --duration must be more than 0")
 	case slices.ContainsFunc(slices.Concat(c.Rate, c.Pace), func(n float64) bool { return !(n >= 0) }):
 		return errors.New("a rate or a pace cannot be negative")
+	case c.Engines < 0 || c.Stock && c.Engines == 0:
+		return errors.New("--engines cannot be negative, and --stock needs it")
 	case c.Idle && (c.Rate != nil || c.Overload):
 		return errors.New("--idle sends nothing, so leave out --rate and --overload")
 	case c.Overload && c.Proxy != "":
@@ -153,7 +159,12 @@ func (c *benchCmd) setup() (s bench.Setup, err error) {
 	} else {
 		s.Flags = append(s.Flags, fmt.Sprint("--taps=", *cmp.Or(c.Taps, new(8))))
 	}
-	if c.ReadTime > 0 { // taps too, because a bare server runs in a tap's process
+	if c.Engines > 0 {
+		s.Engines = bench.Engines{Count: c.Engines, Options: modelserver.Options{ReadTime: c.ReadTime, Stock: c.Stock}}
+		if s.Engines.Binary, err = os.Executable(); err != nil {
+			return s, err
+		}
+	} else if c.ReadTime > 0 { // taps too, because a bare server runs in a tap's process
 		flag := fmt.Sprint("--stand-in-read-time=", c.ReadTime)
 		s.Flags = append(s.Flags, "--node-flag=gateway="+flag, "--node-flag=tap="+flag)
 	}
@@ -173,6 +184,7 @@ func (c *benchCmd) setup() (s bench.Setup, err error) {
 		c.placeDistant(&s, chosen)
 	} else if c.Pin != "" {
 		s.ServerCores, s.LoadCores = chosen, allowed.Without(chosen)
+		s.Engines.Cores = s.LoadCores
 		if len(s.LoadCores) == 0 {
 			return s, errors.New("--pin must leave a core for the generators")
 		}
@@ -207,7 +219,7 @@ func (c *benchCmd) measure(ctx context.Context, run benchRun, summary *bench.Sum
 	if err != nil {
 		return err
 	}
-	label := fmt.Sprint(distanceLabel(setup), " pace=", pace)
+	label := fmt.Sprint(distanceLabel(setup), enginesLabel(setup.Engines), " pace=", pace)
 	if distinct := slices.Compact(slices.Sorted(slices.Values(c.Pace))); len(distinct) < len(c.Pace) {
 		label = fmt.Sprint(label, " asked=", rate)
 	}
@@ -229,6 +241,17 @@ func (c *benchCmd) measure(ctx context.Context, run benchRun, summary *bench.Sum
 	}
 	summary.Add(subject+label, figures)
 	return err
+}
+
+// enginesLabel returns what the summary says of outside engines, or nothing if there are none.
+func enginesLabel(e bench.Engines) string {
+	switch {
+	case e.Count == 0:
+		return ""
+	case e.Stock:
+		return fmt.Sprint(" stock_engines=", e.Count)
+	}
+	return fmt.Sprint(" engines=", e.Count)
 }
 
 // shortPath returns a path from the current folder, if that is the shorter.

@@ -41,17 +41,22 @@ func (c *benchCmd) resolveDistance() error {
 	return nil
 }
 
-// placeDistant gives a setup the first ten of some cores. With fewer it still works, but its delays mean little.
+// placeDistant gives a setup the first ten of some cores, and its engines the rest. With fewer it still works, but its
+// delays mean little.
 func (f distanceFlags) placeDistant(s *bench.Setup, cores bench.Cores) {
 	s.Distance, s.ServerCores = &distance.Options{Fault: f.Fault}, cores
 	if len(cores) < distance.CoresNeeded {
 		fmt.Printf("--distance needs %d cores, and has %d. Every stage will take too long.\n", distance.CoresNeeded, len(cores))
-		s.LoadCores = cores
+		s.LoadCores, s.Engines.Cores = cores, cores
 		return
 	}
 	s.ServerCores = cores[:distance.CoresNeeded]
 	s.Distance.Cores = s.ServerCores
 	s.LoadCores = s.Distance.GeneratorCores()
+	s.Engines.Cores = cores[distance.CoresNeeded:]
+	if len(s.Engines.Cores) == 0 {
+		s.Engines.Cores = s.LoadCores
+	}
 }
 
 // distanceLabel returns what the summary says of a distant setup, or nothing for another.

@@ -13,6 +13,7 @@ type Commands struct {
 	Train       trainCmd       `cmd:"" hidden:"" help:"The training job of drill-cores."`
 	BenchEngine engineBenchCmd `cmd:"" group:"The lab" help:"Measure the same for llama-server or vLLM: used directly, and behind a cluster."`
 	BenchFleet  fleetBenchCmd  `cmd:"" group:"The lab" help:"Measure the same for conversations on several servers."`
+	ServeModel  serveModelCmd  `cmd:"" group:"The lab" help:"Serve the stand-in model as vLLM does, for --engine."`
 	Rehearse    rehearseCmd    `cmd:"" group:"The lab" help:"Make the accord, every party's keys and the genesis at once, for a trial on several hosts."`
 	Node        nodeCmd        `cmd:"" group:"The lab" help:"Run one node, with the stand-in model and the cheats. Deployments use tapseald and tapseal-tap."`
 }

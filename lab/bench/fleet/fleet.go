@@ -27,7 +27,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/core/config"
-	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/bench/llama"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -101,7 +100,7 @@ func (c Config) Run(ctx context.Context, setup bench.Setup, log io.Writer) error
 		return err
 	}
 	defer up.Close()
-	if err := awaitChecks(ctx, up); err != nil {
+	if err := up.AwaitEngines(ctx); err != nil { // Their checks would slow the first round.
 		return err
 	}
 	pinned, audited, err := newSides(servers, up)
@@ -145,22 +144,6 @@ func (c Config) startServers(ctx context.Context, dir string) (urls []string, st
 			}
 		}
 	}, starting.Wait()
-}
-
-// awaitChecks waits until each gateway has checked every server, which would otherwise slow the first round.
-func awaitChecks(ctx context.Context, up *bench.Cluster) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
-	defer cancel()
-	for _, n := range up.Nodes {
-		for n.Role == "gateway" {
-			if metrics, _ := page(n.Monitor + "/metrics"); strings.Contains(metrics, "_engines_out_of_service 0\n") {
-				break
-			} else if !sleep.For(ctx, time.Second) {
-				return fmt.Errorf("%s does not use every server: %s", n.Name, cluster.LogTail(n.Log, 3))
-			}
-		}
-	}
-	return nil
 }
 
 var firstModel = regexp.MustCompile(`"data":\s*\[\s*\{\s*"id":\s*"([^"]*)"`)
