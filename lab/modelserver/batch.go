@@ -40,10 +40,12 @@ type stream struct {
 	calls        bool
 	promptTokens int
 
-	out       outlet
-	step      int64         // the last for which it has had its token
-	place     *list.Element // while it waits; guarded by the batch's lock
-	cancelled atomic.Bool
+	out               outlet
+	id                uint32 // on a shared connection, as are the next two
+	compact, headSent bool
+	step              int64         // the last for which it has had its token
+	place             *list.Element // while it waits; guarded by the batch's lock
+	cancelled         atomic.Bool
 }
 
 // An outlet takes streams' events to their client. It never blocks.

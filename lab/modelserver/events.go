@@ -42,7 +42,11 @@ func (s *stream) next(b []byte) (_ []byte, more bool) {
 		b = put(append(b, s.opening...), `{"index":0,"delta":{"role":"assistant","content":""},"logprobs":null,"finish_reason":null}]`)
 		b = put(s.appendRunningCounts(b, 0), `,"prompt_token_ids":null,"prompt_text":null}`, "\n\n")
 	}
-	b = s.appendDelta(put(append(b, s.opening...), `{"index":0,"delta":{`))
+	t := s.latestText()
+	if s.compact && p.Finish == wire.Open && !t.isCall() {
+		return s.appendCompact(b, token, t, logprob), true
+	}
+	b = t.appendDelta(put(append(b, s.opening...), `{"index":0,"delta":{`))
 	b = s.appendToken(put(b, `},"logprobs":{"content":[`), token, logprob)
 	b = put(b, `]},"finish_reason":`, s.finishReason(), `,"token_ids":null}]`)
 	b = put(s.appendRunningCounts(b, p.Usage.Completion), "}\n\n")
@@ -66,30 +70,48 @@ func (s *stream) finishReason() string {
 	return `"stop","stop_reason":null`
 }
 
-// appendDelta appends the members that have the latest token's text.
-func (s *stream) appendDelta(b []byte) []byte {
-	var name, arguments []byte
-	start := len(b)
+// A text is what a token adds to each part of an answer. The model makes one call at most.
+type text struct{ content, reasoning, name, arguments []byte }
+
+func (s *stream) latestText() (t text) {
 	for e := range s.decoder.Events(s.piece.Text) {
 		switch e.Kind {
 		case link.Content:
-			b = append(openai.AppendString(put(b, `"content":`), e.Text), ',')
+			t.content = e.Text
 		case link.Reasoning:
-			b = append(openai.AppendString(put(b, `"reasoning":`), e.Text), ',')
+			t.reasoning = e.Text
 		case link.ToolCall:
-			name, s.calls = e.Text, true
+			t.name, s.calls = e.Text, true
 		case link.Arguments:
-			arguments = e.Text
+			t.arguments = e.Text
 		}
 	}
-	if name != nil || arguments != nil { // The model makes one call at most.
-		b = put(b, `"tool_calls":[{"index":0,"function":{`)
-		if name != nil {
-			b = append(openai.AppendString(put(b, `"name":`), name), ',')
-		}
-		b = put(openai.AppendString(put(b, `"arguments":`), arguments), "}}],")
+	return t
+}
+
+func (t text) isCall() bool { return t.name != nil || t.arguments != nil }
+
+// appendDelta appends the members of an event's delta.
+func (t text) appendDelta(b []byte) []byte {
+	b = openai.AppendString(put(b, `"content":`), t.content)
+	if t.reasoning != nil {
+		b = openai.AppendString(put(b, `,"reasoning":`), t.reasoning)
 	}
-	return b[:max(start, len(b)-len(","))]
+	if t.isCall() {
+		b = openai.AppendString(put(b, `,"tool_calls":[{"index":0,"function":{"name":`), t.name)
+		b = put(openai.AppendString(put(b, `,"arguments":`), t.arguments), "}}]")
+	}
+	return b
+}
+
+// appendCompact appends the short form of a usual event, which only a shared connection has.
+func (s *stream) appendCompact(b []byte, token model.Token, t text, logprob float32) []byte {
+	b = openai.AppendString(put(strconv.AppendUint(put(b, "data: ["), uint64(token), 10), ","), t.content)
+	b = appendFloat(put(openai.AppendString(put(b, ","), t.reasoning), ","), logprob)
+	if s.likeliest > 1 {
+		b = appendFloat(put(b, ","), logprob-1)
+	}
+	return put(b, "]\n\n")
 }
 
 // appendToken appends a token with its log-probability. It is always the likeliest, and the next in the vocabulary is the second.

@@ -3,6 +3,7 @@
 // which nobody has the accelerators. It chats, with tools and formats, and refuses other tasks.
 //
 // server.go has the HTTP, request.go reads a chat, batch.go steps the streams, and events.go writes their tokens.
+// shared.go has the connection that they may share.
 package modelserver
 
 import (
@@ -18,6 +19,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/engine/streams"
 	"github.com/tapseal/tapseal/lab/model"
 )
 
@@ -34,6 +36,7 @@ type Options struct {
 }
 
 const (
+	chatPath   = "/v1/chat/completions"
 	runHeader  = "Tapseal-Run"
 	longPrompt = 32 << 10
 	maxBody    = 64 << 20
@@ -78,8 +81,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		errOtherRun.send(w)
 		return
 	}
+	if !s.Stock {
+		w.Header().Set(streams.Offer, "1")
+	}
 	switch r.URL.Path {
-	case "/v1/chat/completions":
+	case chatPath:
 		s.chat(w, r)
 	case "/v1/models":
 		io.WriteString(w, s.list)
@@ -89,8 +95,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.writeMetrics(w)
 	case "/health", "/v1/pulse":
 	default:
+		if r.URL.Path == streams.Path && !s.Stock {
+			s.share(w, r)
+			return
+		}
 		io.Copy(io.Discard, r.Body)
-		http.Error(w, `{"detail":"Not Found"}`, http.StatusNotFound)
+		errNotFound.send(w)
 	}
 }
 
@@ -166,6 +176,7 @@ type refusal struct {
 
 var (
 	errOtherRun = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "This is another run of the server."}
+	errNotFound = &refusal{http.StatusNotFound, "NotFoundError", "Not Found"}
 	errFull     = &refusal{http.StatusServiceUnavailable, "ServiceUnavailableError", "The request queue is full."}
 )
 

@@ -18,8 +18,7 @@ import (
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-// start returns a server, and the adapter's client of it with the profile that the adapter has made.
-func start(t *testing.T, o Options) (*Server, *engine.Server, *wire.Model) {
+func serve(t *testing.T, o Options) (_ *Server, address string) {
 	network := sim.NetworkOf(t)
 	l, err := network.Add("engine", "").NewProcess().Listen(network.FreeAddr())
 	if err != nil {
@@ -27,7 +26,13 @@ func start(t *testing.T, o Options) (*Server, *engine.Server, *wire.Model) {
 	}
 	s := New(o)
 	go s.Serve(t.Context(), l)
-	client, err := engine.NewServer("http://"+l.Addr().String(), engine.Options{Network: network.Add("gateway", "").NewProcess()})
+	return s, l.Addr().String()
+}
+
+// start returns a server, and the adapter's client of it with the profile that the adapter has made.
+func start(t *testing.T, o Options) (*Server, *engine.Server, *wire.Model) {
+	s, address := serve(t, o)
+	client, err := engine.NewServer("http://"+address, engine.Options{Network: sim.NetworkOf(t).Add("gateway", "").NewProcess()})
 	if err != nil {
 		t.Fatal(err)
 	}
