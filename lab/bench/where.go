@@ -14,6 +14,7 @@ import (
 // resources are what a process has used.
 type resources struct {
 	cpu      time.Duration // user and system time so far
+	kernel   time.Duration // the system time in that
 	queued   time.Duration // for which its threads have waited for a core
 	runs     uint64        // how often they have got one
 	resident int           // bytes now
@@ -34,6 +35,7 @@ func usage(pids map[int]string) map[int]resources {
 		}
 		io, _ := process.IO()
 		r := resources{cpu: time.Duration(stat.CPUTime() * float64(time.Second)), resident: stat.ResidentMemory(), written: int64(io.WriteBytes)}
+		r.kernel = time.Duration(procfs.ProcStat{STime: stat.STime}.CPUTime() * float64(time.Second))
 		threads, _ := procfs.AllThreads(pid)
 		for _, thread := range threads {
 			s, _ := thread.Schedstat()
@@ -47,13 +49,17 @@ func usage(pids map[int]string) map[int]resources {
 // Threads says how the processes of one role fared with the kernel's scheduler.
 type Threads struct {
 	Busiest time.Duration // the most processor time that one process used
+	Kernel  time.Duration // that they spent in system calls, which mostly send and receive
 	Queued  time.Duration // for which their threads waited for a core
 	Runs    int64         // how often they got one
 }
 
 // with adds one process.
 func (t Threads) with(before, after resources) Threads {
-	return Threads{max(t.Busiest, after.cpu-before.cpu), t.Queued + after.queued - before.queued, t.Runs + int64(after.runs-before.runs)}
+	return Threads{
+		Busiest: max(t.Busiest, after.cpu-before.cpu), Kernel: t.Kernel + after.kernel - before.kernel,
+		Queued: t.Queued + after.queued - before.queued, Runs: t.Runs + int64(after.runs-before.runs),
+	}
 }
 
 func (t *Trial) addThreads(f *Figures) {
@@ -61,6 +67,7 @@ func (t *Trial) addThreads(f *Figures) {
 	for _, role := range slices.Concat(pathRoles, []string{engineRole, "load"}) {
 		if threads, ok := t.Threads[role]; ok {
 			f.add("cores", role+"_cores", "%.2f", t.CPU[role].Seconds()/seconds)
+			f.add("kernel", role+"_kernel", "%.2f", threads.Kernel.Seconds()/seconds)
 			f.add("busiest", role+"_busiest", "%.2f", threads.Busiest.Seconds()/seconds)
 			f.add("queued", role+"_queued", "%.1f", threads.Queued.Seconds()/seconds)
 			f.add("runs", role+"_runs", "%.0f", float64(threads.Runs)/seconds)
