@@ -184,7 +184,7 @@ func (t *total) printAdded(bare *total) {
 	a, b := t.all, bare.all
 	var cores float64
 	for role := range t.cores {
-		if role != "load" {
+		if role != "load" && role != "engine" {
 			cores += t.cores[role] - bare.cores[role]
 		}
 	}

@@ -64,6 +64,8 @@ type runCmd struct {
 	Start int64  `required:"" help:"When the timetable starts, in Unix seconds. The hosts' clocks must agree within a tenth of a second."`
 	Work  string `required:"" help:"Where the nodes keep their data: use a real disk."`
 
+	Engines []int `placeholder:"PID" help:"This host's inference servers, whose processor time is reported apart."`
+
 	printing  sync.Mutex
 	signature time.Duration
 }
@@ -269,10 +271,10 @@ func (p *part) measure(ctx context.Context, n int) error {
 	}
 
 	p.await(ctx, t.Steady)
-	before, errBefore := readCounters(m, generators)
+	before, errBefore := p.readCounters(m, generators)
 	r := record{Trial: n, Results: map[string][]*load.Result{}}
 	r.Conditions, err = host.Watch(ctx, time.Until(p.at(t.End)))
-	after, errAfter := readCounters(m, generators)
+	after, errAfter := p.readCounters(m, generators)
 	err = errors.Join(err, errBefore, errAfter)
 	for node, counters := range after {
 		for name, value := range counters {
@@ -303,18 +305,29 @@ func (p *part) measure(ctx context.Context, n int) error {
 // processorTime is the counter of a process's processor time, so its growth in a second is in cores.
 const processorTime = "process_cpu_seconds_total"
 
-// readCounters returns the counters of the host and of each node, and the generators' processor time as that of a node named load.
-func readCounters(m cluster.Manifest, generators []*generator) (map[string]map[string]float64, error) {
+// processTime returns the seconds of processor time that a process has had, or zero if it has gone.
+func processTime(pid int) float64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	stat, _ := process.Stat()
+	return stat.CPUTime()
+}
+
+// readCounters returns the counters of the host and of each node. The processor time of the generators is that of a node
+// named load, and the inference servers' is that of one named engine.
+func (p *part) readCounters(m cluster.Manifest, generators []*generator) (map[string]map[string]float64, error) {
 	usage, err := readUsage()
 	if err != nil {
 		return nil, err
 	}
-	counters := map[string]map[string]float64{"load": {}, wholeHost: usage}
+	counters := map[string]map[string]float64{"load": {}, "engine": {}, wholeHost: usage}
 	for _, g := range generators {
-		if process, err := procfs.NewProc(g.Process.Pid); err == nil {
-			stat, _ := process.Stat() // zero if it has just gone
-			counters["load"][processorTime] += stat.CPUTime()
-		}
+		counters["load"][processorTime] += processTime(g.Process.Pid)
+	}
+	for _, pid := range p.Engines {
+		counters["engine"][processorTime] += processTime(pid)
 	}
 	for _, node := range m.Nodes {
 		response, err := (&http.Client{Timeout: 2 * time.Second}).Get(node.Monitor + "/metrics")
