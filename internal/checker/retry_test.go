@@ -40,3 +40,25 @@ func TestMostProbesWaitAsALibraryWouldAndSomeDoNot(t *testing.T) {
 		}
 	})
 }
+
+func TestASecretProbeGivesUpWhereItsLibraryDoes(t *testing.T) {
+	const openAI, anthropic = "OpenAI/Python 3.77.0", "Anthropic/Python 2.25.0"
+	for _, c := range []struct {
+		agent  string
+		header http.Header
+		pause  time.Duration // or 0 if it gives up
+	}{
+		{openAI, http.Header{"Retry-After": {"120"}}, 120 * time.Second},
+		{openAI, http.Header{"Retry-After": {"121"}}, 0},
+		{anthropic, http.Header{"Retry-After": {"121"}}, 121 * time.Second},
+		{openAI, http.Header{"Retry-After": {"9"}, "Retry-After-Ms": {"40"}}, 40 * time.Millisecond},
+		{anthropic, http.Header{"Retry-After": {"9"}, "X-Should-Retry": {"false"}}, 0},
+	} {
+		d := probeTemplate{Headers: map[string]string{"user-agent": c.agent}}
+		for range 100 {
+			if pause, again := d.retryAfter(probeResult{header: c.header}, 0); again != (c.pause > 0) || again && pause != c.pause {
+				t.Fatalf("%+v: it waits %v, and tries again: %v", c, pause, again)
+			}
+		}
+	}
+}

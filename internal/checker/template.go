@@ -29,7 +29,8 @@ type probeTemplate struct {
 	Headers map[string]string `json:"headers"`
 	Body    json.RawMessage   `json:"body"`
 
-	Path string `json:"path"` // with any query; may be left out for a chat, or for the Responses API
+	Path    string `json:"path"`    // with any query; may be left out for a chat, or for the Responses API
+	Retries *uint8 `json:"retries"` // if the customer has changed its library's number
 
 	form probeForm // as which it is counted
 	api  probeAPI  // to which it is sent; it differs from the form's only if no model serves that
@@ -90,16 +91,17 @@ func (d probeTemplate) request(ctx context.Context, link string) (*http.Request,
 	return r, err
 }
 
+const retryCount = "X-Stainless-Retry-Count"
+
 // retried returns the template as OpenAI's and Anthropic's libraries would send it, after n tries that failed.
 func (d probeTemplate) retried(n int) probeTemplate {
-	const count = "X-Stainless-Retry-Count"
 	headers := map[string]string{}
 	for name, value := range d.Headers {
 		headers[http.CanonicalHeaderKey(name)] = value
 	}
-	if agent := headers["User-Agent"]; headers[count] != "" ||
+	if agent := headers["User-Agent"]; headers[retryCount] != "" ||
 		strings.Contains(agent, "OpenAI/") || strings.Contains(agent, "Anthropic/") {
-		headers[count] = strconv.Itoa(n)
+		headers[retryCount] = strconv.Itoa(n)
 	}
 	d.Headers = headers
 	return d

@@ -39,7 +39,7 @@ type try struct {
 // probeWith is like probe, for a given request. Unless counts is true, it only looks for a bypass. It returns the last try's result.
 //
 // Customers' libraries try again after most failures, and say so. A bypass could otherwise serve only those tries.
-// No number of tries is the last, and only the first is counted.
+// Only the first is counted.
 func (p *prober) probeWith(ctx context.Context, link quorum.Link, template probeTemplate, counts bool) probeResult {
 	tap, ok := p.self.Accord().Directory().Node(link.Tap)
 	if !ok {
@@ -57,8 +57,9 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, template probe
 	for n := 0; ; n++ {
 		t := p.try(ctx, link, tap.Public, template.retried(n))
 		judging.Go(func() { p.judge(ctx, t, counts && n == 0) })
-		again := t.wouldBeRetried() && (t.connected || !link.Gap) // A closed port in a gap is probed often enough.
-		if !again || oneIn(3) || !sleep.For(ctx, t.pauseBeforeRetry(n)) {
+		pause, again := template.retryAfter(t.probeResult, n)
+		again = again && t.wouldBeRetried() && (t.connected || !link.Gap) // A closed port in a gap is probed often enough.
+		if !again || !sleep.For(ctx, pause) {
 			return t.probeResult
 		}
 		if now, _ := p.self.Accord().Directory().Node(link.Tap); now.Public != tap.Public {

@@ -6,7 +6,6 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
-- [Retries show the checkers' API keys](retries-show-the-checkers-keys.md)
 - [An epoch that is audited late cannot be followed up](late-audit-has-no-follow-ups.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [Gateways swing around the ring when two vaults are saturated](gateways-swing-around-the-ring.md)
@@ -347,6 +346,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Probes and coverage
 
+- [Retries showed the checkers' API keys](retries-show-the-checkers-keys.md)
 - [The bulletin told the operator what the probes had found](bulletin-follows-the-probes.md)
 - [A tap's totals excused a front's refusals, and not its own](refusals-judged-by-totals.md)
 - [A link passed under a key that could never have convicted it](link-passes-under-an-unconfirmed-key.md)

@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,6 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -143,30 +143,61 @@ func TestABypassCannotServeOnlyThoseWhoWait(t *testing.T) {
 	}
 }
 
-// A front asks everybody to wait for 30 s. OpenAI's library always does, so a retry of its that comes sooner is a probe's.
+// A front refuses every try. A key that comes back sooner, later, more often or less often than its library would is a checker's.
 func TestASecretProbeRetriesAsItsLibraryDoes(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		file := filepath.Join(t.TempDir(), "probes")
-		line := `{"headers":{"User-Agent":"OpenAI/Python 3.77.0"},"body":` + bubble.Request("Hello", 2, false) + "}"
-		if err := os.WriteFile(file, []byte(line), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=10s", "--samples=2", "--policy=probe=20ms", "--node-flag=checker=--probes="+file)
-		var early atomic.Int64
-		putInFront(t, c, func(w http.ResponseWriter, r *http.Request) {
-			if r.Header.Get("X-Stainless-Retry-Count") != "0" {
-				early.Add(1)
-			}
-			w.Header().Set("Retry-After", "30")
-			w.WriteHeader(http.StatusServiceUnavailable)
+	for _, k := range []struct {
+		agent, more, wait string
+		tries             int
+	}{
+		{"OpenAI/Python 3.77.0", "", "2", 3},
+		{"OpenAI/Python 3.77.0", `"retries":5,`, "2", 6},
+		{"python-requests/2.34.2", "", "2", 1},
+	} {
+		t.Run(fmt.Sprint(k), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				file := filepath.Join(t.TempDir(), "probes")
+				line := fmt.Sprintf(`{%s"headers":{"User-Agent":%q},"body":%s}`, k.more, k.agent, bubble.Request("Hello", 2, false))
+				if err := os.WriteFile(file, []byte(line), 0o600); err != nil {
+					t.Fatal(err)
+				}
+				c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=60s", "--samples=2", "--policy=probe=1s", "--node-flag=checker=--probes="+file)
+				wait, _ := time.ParseDuration(k.wait + "s")
+				var mu sync.Mutex
+				came := map[int][]time.Time{} // by the number of the try
+				c.Kill("checker")             // so that the front sees every first try
+				end := time.Now().Add(15 * time.Second)
+				putInFront(t, c, func(w http.ResponseWriter, r *http.Request) {
+					n, _ := strconv.Atoi(r.Header.Get("X-Stainless-Retry-Count"))
+					if n == 0 && time.Now().After(end) {
+						w.WriteHeader(http.StatusUnauthorized)
+						return
+					}
+					mu.Lock()
+					defer mu.Unlock()
+					came[n] = append(came[n], time.Now())
+					w.Header().Set("Retry-After", k.wait)
+					w.WriteHeader(http.StatusServiceUnavailable)
+				})
+				c.Restart("checker")
+				time.Sleep(20*time.Second + wait*time.Duration(k.tries))
+				mu.Lock()
+				defer mu.Unlock()
+				if len(came) != k.tries {
+					t.Fatalf("there were %d tries, and the library makes %d", len(came), k.tries)
+				}
+				for n := 1; n < k.tries; n++ {
+					if len(came[n]) != len(came[0]) {
+						t.Fatalf("%d of %d probes made try %d", len(came[n]), len(came[0]), n)
+					}
+					for i, at := range came[n] {
+						if waited := at.Sub(came[n-1][i]); waited < wait || waited > wait+time.Second/4 {
+							t.Errorf("try %d came after %v", n, waited)
+						}
+					}
+				}
+			})
 		})
-		time.Sleep(10 * time.Second)
-		var broken error
-		if early.Load() > 0 {
-			broken = fmt.Errorf("%d retries came early", early.Load())
-		}
-		knownbug.Shows(t, broken, "retries came early")
-	})
+	}
 }
 
 func TestNoStrayAccusesAnHonestSite(t *testing.T) {
