@@ -3,6 +3,7 @@ package nonblock
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -17,16 +18,17 @@ type Poller interface {
 	// Add takes over the reading of a connection, which from then on is read by [Conn.ReadNow]. Poll calls ready whenever
 	// more has arrived, or the connection has ended. It need not do so again for bytes that were left unread.
 	Add(c *Conn, ready func()) error
-	// Poll calls the connections' ready functions, and reports whether it called any. It never waits.
+	// Poll calls the connections' ready functions, and reports whether it called any. It never waits, and may be called during Wait.
 	Poll() bool
 	// Wait returns once Poll may find something. It returns false once the poller is closed.
 	Wait() bool
 	Close()
 }
 
-// NewPoller returns the best poller for a listener's connections.
-func NewPoller(l net.Listener) (Poller, error) {
-	if _, kernels := l.(*net.TCPListener); kernels {
+// NewPoller returns the best poller for the connections of a listener, or for those that are like a connection.
+func NewPoller(like io.Closer) (Poller, error) {
+	switch like.(type) {
+	case *net.TCPListener, *net.TCPConn:
 		return newKernelPoller()
 	}
 	return newPortablePoller(), nil

@@ -67,7 +67,7 @@ func (p *epoller) Wait() bool {
 	armed := false
 	return p.raw.Read(func(gate uintptr) (woken bool) {
 		if armed {
-			_, _ = unix.EpollWait(int(gate), p.events[:1], 0) // which disarms it
+			_, _ = unix.EpollWait(int(gate), make([]unix.EpollEvent, 1), 0) // which disarms it
 			return true
 		}
 		armed = true

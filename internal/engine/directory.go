@@ -41,7 +41,7 @@ func OpenDirectory(ctx context.Context, addresses []Address, keyFile string, o O
 	if err != nil {
 		return nil, err
 	}
-	o.Key = key
+	o.Key, o.Loop = key, new(Loop)
 	d := &Directory{options: o, lookUpHost: net.DefaultResolver.LookupHost}
 	return d, d.open(ctx, addresses)
 }

@@ -26,6 +26,7 @@ type queue struct {
 	silentFrom, silentTo time.Time // the span of the polls in a row that it has left unanswered
 	pulse                pulse
 	line                 line
+	loop                 *Loop // which reads its streams
 }
 
 // queues has one for each URL, since all of a server's models wait for each other.
@@ -89,6 +90,9 @@ func (q *queue) join(timeout time.Duration, factor int, expire func()) *watchdog
 	w := &watchdog{queue: q, timeout: timeout, allowed: timeout * time.Duration(factor), joined: time.Now()}
 	w.due = w.joined.Add(w.allowed)
 	w.timer = time.AfterFunc(timeout/looksPerTimeout, func() {
+		if q.loop != nil {
+			q.loop.Read() // What this process has yet to read is no silence of the server.
+		}
 		if w.expired() {
 			expire()
 		}

@@ -304,6 +304,9 @@ func (r *Router) Starting() bool {
 // Resumed returns how many answers have been finished by another server than began them.
 func (r *Router) Resumed() float64 { return float64(r.fleet.resumed.Load()) }
 
+// Read is [Loop.Read] for all the servers' streams.
+func (r *Router) Read() { r.config.Servers.options.Loop.Read() }
+
 // Count returns how many servers are taking exchanges, for any profile, and how many are not.
 func (r *Router) Count() (inService, out int) {
 	to, serving := r.routes.Load(), map[*Server]bool{}

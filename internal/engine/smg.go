@@ -37,5 +37,8 @@ func (s *Server) worker(ctx context.Context, modelID string) (*Server, error) {
 	if _, err := parseURL(first); err != nil {
 		return nil, fmt.Errorf("the router at %s must reach its workers over HTTP: %w", s, err)
 	}
-	return &Server{url: baseURL(first), authorization: s.authorization, timeout: s.timeout, client: s.client, queue: new(queue)}, nil
+	return &Server{
+		url: baseURL(first), authorization: s.authorization, timeout: s.timeout, queue: new(queue),
+		client: s.client, transport: s.transport, loop: s.loop,
+	}, nil
 }

@@ -156,7 +156,7 @@ func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) err
 	}
 	idler := gateway.NewIdler(watching, self, workers)
 	engines := gateway.Engines{Requests: engine, Lacks: engine.Lacks, Starting: engine.Starting, Seeds: idler}
-	engines.SeedsFail, engines.Fleet = idler.Fails, engine.Service()
+	engines.SeedsFail, engines.Fleet, engines.Read = idler.Fails, engine.Service(), engine.Read
 	engines.Log.Collector = f.OTLP
 	if filepath.IsAbs(f.RequestLog) {
 		engines.Log.File = f.RequestLog

@@ -78,6 +78,7 @@ func (g *gateway) flushRounds(ctx context.Context) {
 			}
 		}
 		r := g.awaitRound(waiting)
+		g.engines.read()
 		var smallDue time.Time
 		due, waiting, smallDue = g.findDue(due[:0], &r)
 		g.flush(due, r)

@@ -46,6 +46,9 @@ type Engines struct {
 	// those requests to another gateway.
 	Lacks func() []byte
 
+	// Read, if set, has Requests emit the output that has reached this process. It is the first step of each round.
+	Read func()
+
 	// Crowded, if set, reports whether Requests has all the work that it can begin soon. More then waits in a [line].
 	Crowded func() bool
 
@@ -70,6 +73,12 @@ func (e *Engines) lacks() []byte {
 		return nil
 	}
 	return e.Lacks()
+}
+
+func (e *Engines) read() {
+	if e.Read != nil {
+		e.Read()
+	}
 }
 
 // gateway is the state that all connections from taps share.
