@@ -10,10 +10,11 @@ import (
 // A framing finds the body of an HTTP/1.1 response in the bytes that follow its head, however those are cut. The library's
 // reader of chunks cannot be left when no more has arrived, so it would need a stack and a buffer for each stream.
 type framing struct {
-	state   framingState
-	chunked bool
-	left    int64 // bytes of the body or of this chunk; in a chunk's first line, its size so far
-	line    int   // how many bytes that line has had
+	state    framingState
+	chunked  bool
+	toHangUp bool  // the body ends with the connection
+	left     int64 // bytes of the body or of this chunk; in a chunk's first line, its size so far
+	line     int   // how many bytes that line has had
 }
 
 type framingState uint8
@@ -41,7 +42,7 @@ func framingOf(r *http.Response) framing {
 	case len(r.TransferEncoding) > 0: // The library allows no other than chunks.
 		return framing{state: inSize, chunked: true}
 	case r.ContentLength < 0:
-		return framing{left: math.MaxInt64}
+		return framing{toHangUp: true, left: math.MaxInt64}
 	}
 	return framing{left: r.ContentLength}
 }
@@ -114,7 +115,7 @@ func hexDigit(b byte) (int64, bool) {
 
 // hangUp returns what it means if the connection ends here.
 func (f *framing) hangUp() error {
-	if !f.chunked && f.left > 1<<62 {
+	if f.toHangUp {
 		return io.EOF
 	}
 	return io.ErrUnexpectedEOF
