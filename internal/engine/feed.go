@@ -38,7 +38,8 @@ func (f *feed) take(data []byte, w *pass) (more bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if s := f.stream; s != nil {
-		if data = s.take(data, w, true); len(data) == 0 && !s.ended {
+		data = s.take(data, w, true)
+		if len(data) == 0 && !s.ended {
 			return true
 		}
 		f.stream = nil

@@ -15,7 +15,8 @@ import (
 func stripped(f framing, wire []byte, size int) (body []byte, err error) {
 	for part := range slices.Chunk(slices.Clone(wire), size) {
 		n, err := f.strip(part)
-		if body = append(body, part[:n]...); err != nil {
+		body = append(body, part[:n]...)
+		if err != nil {
 			return body, err
 		}
 	}

@@ -109,7 +109,8 @@ func (l *Loop) join(c *conn) (err error) {
 func (l *Loop) leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conns--; l.conns == 0 && l.poller != nil {
+	l.conns--
+	if l.conns == 0 && l.poller != nil {
 		l.poller.Close()
 		l.poller = nil
 	}

@@ -76,7 +76,8 @@ func TestManyStreamsAreReadFromSocketsWithAndWithoutTLS(t *testing.T) {
 	for streams, start := range map[int]func(http.Handler) *httptest.Server{5 * connsInPart: httptest.NewServer, 8: httptest.NewTLSServer} {
 		goOn, release := context.WithCancel(t.Context())
 		server := start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if io.Copy(io.Discard, r.Body); r.Method == http.MethodGet {
+			io.Copy(io.Discard, r.Body)
+			if r.Method == http.MethodGet {
 				reporting(w, r)
 				return
 			}
@@ -128,7 +129,8 @@ func TestARoundsReadEmitsEveryTokenThatHasArrived(t *testing.T) {
 		s.loop.stall()
 		time.Sleep(3 * time.Second)
 		before := emitted.Load()
-		if s.loop.Read(); before != 1 || emitted.Load() != 4 {
+		s.loop.Read()
+		if before != 1 || emitted.Load() != 4 {
 			t.Errorf("%d pieces before, and %d after", before, emitted.Load())
 		}
 	})
@@ -187,7 +189,8 @@ func TestAFloodOnOneConnectionHoldsUpNoOther(t *testing.T) {
 		}
 		close(flood.goOn)
 		synctest.Wait()
-		if response.Body.Close(); flood.taken != 3*turnBytes {
+		response.Body.Close()
+		if flood.taken != 3*turnBytes {
 			t.Errorf("%d bytes of the flood were read", flood.taken)
 		}
 	})

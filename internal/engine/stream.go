@@ -51,7 +51,8 @@ func readStream(body io.Reader, d *dialect, a *answer, progress func()) error {
 		}
 		if f, ok := body.(*feed); ok && s.isRoutine() {
 			buffer = nil
-			if f.lend(s); s.ended {
+			f.lend(s)
+			if s.ended {
 				break
 			}
 		}
@@ -61,7 +62,8 @@ func readStream(body io.Reader, d *dialect, a *answer, progress func()) error {
 		n, err := body.Read(buffer)
 		w := passes.Get().(*pass)
 		w.now = time.Now()
-		if s.take(buffer[:n], w, false); err != nil && len(s.partial) > 0 {
+		s.take(buffer[:n], w, false)
+		if err == io.EOF && len(s.partial) > 0 {
 			s.take([]byte("\n"), w, false)
 		}
 		passes.Put(w)
