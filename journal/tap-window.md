@@ -34,7 +34,7 @@ a burst that a tap should serve looks the same until then. Over 3 s from the sta
 
 `TestATapThatIsShortOfProcessorTimeRefusesAtOnce` stayed within its 250 ms in 13 runs of 14, and the other took 333. Without these changes it did in one of three, and the others took about 410. So it is still a known issue.
 
-`TestTheFirstRefusalsOfAnOverloadComeAtOnce` shows the same on a modelled loop, in every run. A rule that refuses only what is already late cannot refuse within 20 ms. That would take reading the newest requests first, and we have not built it.
+A test showed the same on a modelled loop, in every run. A rule that refuses only what is already late cannot refuse within 20 ms. That would take reading the newest requests first, and we have not built it.
 
 ## New connections
 

@@ -23,7 +23,7 @@ import (
 // Locks are taken in this order: a connection's, the backend's, a call's, a crew's.
 type conn struct {
 	rung, due atomic.Bool // it is in the writers' queue, or in the readers'
-	heavy     atomic.Bool // its last turn of reading left work over, or had to do with a large body
+	heavy     atomic.Bool // its last turn of reading left work over, refused a request, or had to do with a large body
 	server    *server
 	http2     *http2Conn // set before its first stream begins, or never
 
@@ -38,11 +38,10 @@ type conn struct {
 	http1  http1Conn
 	socket socket
 
-	unread     []byte        // what has arrived, and is not yet parsed; during a turn, that is in the scratch
-	unfinished bool          // the protocol can do more with unread
-	buffered   bool          // TLS may hold more
-	ended      error         // what follows unread, if that is all
-	waited     time.Duration // for its turns, since it last had nothing more to read
+	unread     []byte // what has arrived, and is not yet parsed; during a turn, that is in the scratch
+	unfinished bool   // the protocol can do more with unread
+	buffered   bool   // TLS may hold more
+	ended      error  // what follows unread, if that is all
 
 	blocked  time.Time // when a response last had to wait for the client
 	active   time.Time // when it last had a request or a response
@@ -203,12 +202,11 @@ func (c *conn) resume() {
 func (c *conn) readTurn(since time.Time) {
 	c.due.Store(false)
 	if !c.listens() {
-		c.waited = 0
 		return
 	}
-	c.waited, c.w.came = c.waited+c.w.now.Sub(since), since
+	c.w.came = since
 	// Bytes that are sent and abandoned cost a flood nothing, and would keep the clients who are still there waiting.
-	if c.waited > tolerableLag && c.socket.wasReset() {
+	if (c.unfinished || c.buffered || c.w.now.Sub(since) > tolerableLag) && c.socket.wasReset() {
 		c.close()
 		return
 	}
@@ -236,7 +234,6 @@ func (c *conn) readTurn(since time.Time) {
 	}
 	switch {
 	case !c.listens() || !c.hasInput():
-		c.waited = 0
 	case c.ended != nil && !c.unfinished:
 		c.protocol.hangUp()
 	default:

@@ -16,7 +16,7 @@ import (
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
-const room = 10
+const spare = 10
 
 // elsewhere returns the stage as a client at another address sees it.
 func (s *stage) elsewhere() *stage {
@@ -47,11 +47,11 @@ func (s *stage) wantStatus(key string, status int) {
 
 // Each of the flood's clients has an ordinary request under way, and a key of its own.
 func TestAFloodOfClientsThatStayLeavesRoomForAnother(t *testing.T) {
-	for name, o := range map[string]api.Options{"connections": {MaxConns: room}, "calls": {MaxCalls: room}} {
+	for name, o := range map[string]api.Options{"connections": {MaxConns: spare}, "calls": {MaxCalls: spare}} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, o)
 			var newest <-chan *http.Response
-			for i := range room {
+			for i := range spare {
 				newest = s.post(unstreamed, "Authorization", fmt.Sprint(i))
 				await(t, s.calls)
 			}
@@ -67,9 +67,9 @@ func TestAFloodOfClientsThatStayLeavesRoomForAnother(t *testing.T) {
 }
 
 func TestBehindAProxyTheKeyThatHoldsMostLosesAPlaceAndGetsItsReceipt(t *testing.T) {
-	overEachProtocol(t, api.Options{MaxCalls: room}, func(s *stage) {
+	overEachProtocol(t, api.Options{MaxCalls: spare}, func(s *stage) {
 		var newest *http.Response
-		for range room {
+		for range spare {
 			response := s.post(streamed, "Authorization", "flood")
 			call := await(s.T, s.calls)
 			openaitest.To(call).Receipts = openaitest.SoFar("so-far")
@@ -89,19 +89,19 @@ func TestBehindAProxyTheKeyThatHoldsMostLosesAPlaceAndGetsItsReceipt(t *testing.
 }
 
 func TestAFloodOfMadeUpKeysEndsNoOrdinaryClientsCall(t *testing.T) {
-	s := newStage(t, api.Options{MaxCalls: 3 * room})
-	for i := range 3 * room {
-		s.post(unstreamed, "Authorization", fmt.Sprint(i%room))
+	s := newStage(t, api.Options{MaxCalls: 3 * spare})
+	for i := range 3 * spare {
+		s.post(unstreamed, "Authorization", fmt.Sprint(i%spare))
 		await(t, s.calls)
 	}
 	s.wantStatus("made up", http.StatusTooManyRequests)
 }
 
 func TestAnIdleConnectionLosesItsPlaceBeforeABusyOne(t *testing.T) {
-	s := newStage(t, api.Options{MaxConns: room})
+	s := newStage(t, api.Options{MaxConns: spare})
 	_, idle := s.dial(listModels)
 	s.body(s.read(idle))
-	for range room - 1 {
+	for range spare - 1 {
 		s.post(unstreamed)
 		await(t, s.calls)
 	}
@@ -113,11 +113,11 @@ func TestAnIdleConnectionLosesItsPlaceBeforeABusyOne(t *testing.T) {
 
 func TestUploadsThatStallLeaveRoomForAnother(t *testing.T) {
 	registry := new(monitor.Metrics)
-	s := newStage(t, api.Options{MaxCalls: room, Metrics: registry})
-	for range room {
+	s := newStage(t, api.Options{MaxCalls: spare, Metrics: registry})
+	for range spare {
 		s.dial("POST " + path + " HTTP/1.1\r\nHost: tap\r\nContent-Length: 1000\r\n\r\n")
 	}
-	awaitMetric(t, registry, "tapseal_http_calls", room)
+	awaitMetric(t, registry, "tapseal_http_calls", spare)
 	s.wantStatus("newcomer", http.StatusOK)
-	awaitMetric(t, registry, "tapseal_http_calls", room-1)
+	awaitMetric(t, registry, "tapseal_http_calls", spare-1)
 }

@@ -1,31 +1,36 @@
 package api
 
 import (
-	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
-func (t *handshakeTurns) step(line handshakeLine, lag time.Duration) {
-	t.begin(line)
+func (t *turns) step(l line, busy bool) bool {
+	if !t.begin(l, nil) {
+		return false
+	}
 	time.Sleep(time.Millisecond)
-	t.end(time.Millisecond, lag)
+	t.end(map[bool]time.Duration{false: shortestBreak, true: 3 * time.Millisecond}[busy])
+	return true
 }
 
-func TestHandshakesGetAQuarterOfAThreadWhileRequestsWait(t *testing.T) {
+func TestHandshakesGetAQuarterOfEachThreadWhileRequestsWait(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	for lag, want := range map[time.Duration]time.Duration{0: time.Second, tolerableLag: 8 * time.Second, 2 * tolerableLag: 32 * time.Second} {
+	for busy, want := range map[bool]time.Duration{false: time.Second, true: 4 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			var turns handshakeTurns
+			turns := newTurns(1)
 			var steps sync.WaitGroup
 			began := time.Now()
 			for range 2000 {
-				steps.Go(func() { turns.step(handshakeLine{}, lag) })
+				steps.Go(func() {
+					if !turns.step(line{}, busy) {
+						t.Error("one of a burst was refused")
+					}
+				})
 			}
 			steps.Wait()
 			if took := time.Since(began); (took - want).Abs() > want/20 {
@@ -35,38 +40,50 @@ func TestHandshakesGetAQuarterOfAThreadWhileRequestsWait(t *testing.T) {
 	}
 }
 
-// A thousand clients at one address connect to a tap that is far behind, as they do after its restart.
+// Clients at one address connect twenty times as fast as a busy tap can greet them. Another address has a balancer's checks.
 func TestNoHandshakeWaitsForSecondsAtATapThatIsBehind(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		var turns handshakeTurns
+		turns := newTurns(1)
 		var clients sync.WaitGroup
-		began := time.Now()
-		for range 1000 {
-			clients.Go(func() { turns.step(handshakeLine{}, 2*tolerableLag) })
+		var served atomic.Int64
+		for i := range 25_000 {
+			clients.Go(func() {
+				began, check := time.Now(), i%1000 == 999
+				l := line{address: 1 << 8}
+				if check {
+					l.address = 2<<8 | 2<<32
+				}
+				ok := turns.step(l, true)
+				if took := time.Since(began); took > 2050*time.Millisecond || check && (!ok || took > 20*time.Millisecond) {
+					t.Errorf("handshake %d waited for %v, and was served: %t", i, took, ok)
+				} else if ok {
+					served.Add(1)
+				}
+			})
+			time.Sleep(time.Second / 5000)
 		}
 		clients.Wait()
-		var late error
-		if took := time.Since(began); took > 2*time.Second {
-			late = fmt.Errorf("the last handshake waited for %v", took)
+		if served.Load() < 5*250 {
+			t.Errorf("only %d were served", served.Load())
 		}
-		knownbug.Shows(t, late, "the last handshake waited")
 	})
 }
 
 func TestAFloodOfHandshakesKeepsNoOtherAddressWaitingNorOneThatHasBegun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var turns handshakeTurns
+		turns := newTurns(1)
 		var flood sync.WaitGroup
 		defer flood.Wait()
 		for range 2000 {
-			flood.Go(func() { turns.step(handshakeLine{address: 1}, 0) })
+			flood.Go(func() { turns.step(line{address: 1}, false) })
 		}
 		synctest.Wait()
-		for _, line := range []handshakeLine{{address: 2}, {address: 1, later: true}} {
+		for _, l := range []line{{address: 2}, {address: 1, admitted: true}} {
 			began := time.Now()
-			turns.step(line, 0)
+			turns.step(l, false)
 			if took := time.Since(began); took > 4*time.Millisecond {
-				t.Errorf("a step of %+v took %v", line, took)
+				t.Errorf("a step of %+v took %v", l, took)
 			}
 		}
 	})

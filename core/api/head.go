@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/room"
 )
 
 // This file has what HTTP/1.1 and HTTP/2 share: what a request's head means, and which headers its response gets.
@@ -30,7 +31,7 @@ type head struct {
 	coded          bool         // it has some other Transfer-Encoding under its chunks
 	awaitsContinue bool         // the client may not send the body until it gets "100 Continue"
 	headers        link.Headers // for the operator
-	modest         bool         // see [Call.Modest]
+	modesty        room.Modesty // see [Call.Modesty]
 }
 
 // A form is the part of a head on which the form of the response depends.

@@ -63,7 +63,6 @@ func (c *http1Conn) receive() (unfinished bool) {
 			return c.http2 != nil
 		default:
 			requests++
-			c.waited = 0 // Any next request has waited only for its client's own.
 		}
 	}
 	return true
@@ -146,7 +145,7 @@ func (c *http1Conn) receiveBody() {
 		if !c.receiveChunks() {
 			return
 		}
-	case c.coming == st.length && c.coming <= min(len(c.unread), smallBody): // the usual request, which needs no copy
+	case c.coming == st.length && c.coming <= min(len(c.unread), smallBody): // the usual request
 		st.body, c.coming, st.uploading, st.deadline = c.take(c.coming), 0, false, time.Time{}
 	default:
 		data := c.take(c.coming)
@@ -231,7 +230,6 @@ func (c *http1Conn) answerCleartext() {
 func (c *http1Conn) answer(st *stream, out output) {
 	endUnknown := !c.closing && (c.coming < 0 || c.coming > maxDrain || c.coming > 0 && st.awaitsContinue)
 	st.closing = st.closing || endUnknown || closesConnection(out.refusal)
-	c.socket.noteRefusal(out.refusal)
 	st.close(wire.ClientGone)
 	if st.closing {
 		c.closing, c.coming = true, maxDrain
@@ -275,7 +273,6 @@ func (c *http1Conn) send() {
 	if len(out.body) == 0 && out.refusal == nil && !out.last {
 		return
 	}
-	c.socket.noteRefusal(out.refusal)
 	first := !st.begun
 	st.closing = st.closing || (first || out.last && c.server.steered()) && c.socket.stranded() // Only a head can announce that.
 	st.begun, st.deadline, c.last = true, time.Time{}, out.last

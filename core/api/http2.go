@@ -48,10 +48,9 @@ type http2Conn struct {
 	wokenMu sync.Mutex // is taken last
 	woken   []*stream  // whose calls have new output
 
-	framer   *http2.Framer // reads conn.unread
-	cancels  *rate.Limiter
-	slowed   bool      // it is not read for a moment, because of cancelRate
-	uploaded []*stream // whole requests that have not been started
+	framer  *http2.Framer // reads conn.unread
+	cancels *rate.Limiter
+	slowed  bool // it is not read for a moment, because of cancelRate
 
 	open     map[uint32]*stream
 	lastID   uint32         // the highest that the client has used
@@ -176,27 +175,13 @@ func (c *http2Conn) listens() bool {
 	return !c.closing && !c.slowed && (!c.held || len(c.out) < maxWrite/2 && c.socket.Backlog() < 4*maxWrite)
 }
 
-// receive handles the frames that have come, and then starts the requests that they have completed. So a request reaches the
-// backend only after the frames that came with it, and not at all if one of those cancels it.
+// receive handles the frames that have come. A few bytes of headers can stand for thousands, so its time is limited too.
 func (c *http2Conn) receive() (unfinished bool) {
-	steps := 0
-	mayGoOn := func() bool { // A few bytes of headers can stand for thousands.
-		steps++
-		return c.conn.listens() && (steps == 1 || !c.turnIsOver())
-	}
-	for hasFrame(c.unread) || len(c.unread) == readSize {
-		if !mayGoOn() {
+	for frames := 0; hasFrame(c.unread) || len(c.unread) == readSize; frames++ {
+		if !c.conn.listens() || frames > 0 && c.turnIsOver() {
 			return true
 		}
 		c.receiveFrame()
-	}
-	for len(c.uploaded) > 0 {
-		if !mayGoOn() {
-			return true
-		}
-		st := c.uploaded[0]
-		c.uploaded = slices.Delete(c.uploaded, 0, 1)
-		st.start()
 	}
 	return false
 }
@@ -242,7 +227,6 @@ func (c *http2Conn) streams() iter.Seq[*stream] { return maps.Values(c.open) }
 
 func (c *http2Conn) forget(st *stream) {
 	delete(c.open, st.number)
-	c.uploaded = slices.DeleteFunc(c.uploaded, func(other *stream) bool { return other == st })
 	if len(c.open) == 0 {
 		c.dismiss()
 	} else {

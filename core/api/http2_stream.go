@@ -77,7 +77,7 @@ func (c *http2Conn) receiveData(st *stream, data []byte, last bool) error {
 	case st.length >= 0 && (size > st.length || last && size < st.length):
 		return http2.StreamError{StreamID: st.number, Code: http2.ErrCodeProtocol}
 	case st.upload(data, last) && last:
-		c.uploaded = append(c.uploaded, st)
+		st.start()
 	}
 	return nil
 }
@@ -105,7 +105,6 @@ func (c *http2Conn) inform(st *stream, status int) {
 func (c *http2Conn) accept(st *stream, out output) {
 	if !st.begun && (len(out.body) > 0 || out.last) {
 		status, headers := c.server.describe(make([]string, 0, 20), st.form, &out, st.call != nil && st.call.stream)
-		c.socket.noteRefusal(out.refusal)
 		c.justRefused = status == http.StatusTooManyRequests ||
 			status == http.StatusServiceUnavailable && c.server.failingSince.Load() != nil
 		c.headers(st.number, status, headers)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -65,11 +66,14 @@ func (w *scratch) finish() {
 // joins whenever each has over two slices of work ahead. Its two queues get equal time. The zero value is a crew of writers.
 type crew struct {
 	reads bool
+	late  func() bool // for readers: whether to hold back starts
 
 	mu      sync.Mutex
 	queues  [2]queue
 	ahead   time.Duration // how much more time the first queue has had than the second, since either was empty
 	running int
+	starts  starts
+	added   time.Time // when the first of the held writes was
 }
 
 // maxLoops returns the largest size of a crew. It leaves a thread for the backend, if there are two.
@@ -83,7 +87,10 @@ func (k *crew) add(c *conn, first bool, since time.Time) {
 	if first {
 		q = &k.queues[0]
 	}
-	q.entries, q.held = append(q.entries, entry{c, since}), q.held+1
+	if since.IsZero() && k.queues[0].held+k.queues[1].held == 0 {
+		k.added = time.Now()
+	}
+	q.entries, q.held = append(q.entries, entry{conn: c, since: cmp.Or(since, k.added)}), q.held+1
 }
 
 // open lets all that is queued have its turn. It reports whether the caller must now be a loop, since there is none.
@@ -129,57 +136,78 @@ func (k *crew) work(w *scratch) (unfinished bool) {
 	defer w.finish()
 	began := time.Now()
 	w.now = began
-	e, first := k.next()
+	if k.late != nil {
+		k.starts.held.Store(k.late())
+	}
+	e, first, stays := k.next(began)
 	for turns := time.Duration(1); e.conn != nil; turns++ {
 		e.conn.lock(w)
-		if k.reads {
+		switch {
+		case e.stream != nil:
+			e.stream.startTurn()
+		case k.reads:
 			e.conn.readTurn(e.since)
-		} else {
+		default:
 			e.conn.writeTurn()
 		}
 		e.conn.unlock()
 		now := time.Now()
 		// A longer turn has probably waited for the processor. On a fake clock turns take no time, and the queues alternate.
-		took := max(min(now.Sub(w.now), 4*slice), 1)
+		k.account(e, first, max(min(now.Sub(w.now), 4*slice), 1), now.Sub(began)/turns)
 		w.now = now
-		if !first {
-			took = -took
-		}
-		k.account(took, now.Sub(began)/turns)
 		if now.Sub(began) >= slice {
 			return true
 		}
-		e, first = k.next()
+		e, first, stays = k.next(now)
 	}
-	return false
+	if stays {
+		w.finish()
+		sleep.Precisely(4 * slice)
+	}
+	return stays
 }
 
-// account adds a turn to k.ahead, and starts another loop if turns of the usual length call for one.
-func (k *crew) account(lead, usual time.Duration) {
+// account notes what a turn took, and starts another loop if turns of the usual length call for one.
+func (k *crew) account(e entry, first bool, took, usual time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.ahead += lead
-	if usual*time.Duration(k.len()-1) > 2*slice*time.Duration(k.running) && k.running < maxLoops() {
+	switch q := &k.starts; {
+	case e.stream != nil:
+		q.owed = max(q.owed, 0) - readsPerStart*took
+	case first:
+		k.ahead, q.owed = k.ahead+took, min(q.owed+took, slice)
+	default:
+		k.ahead, q.owed = k.ahead-took, min(q.owed+took, slice)
+	}
+	ahead := k.len() - 1
+	if !k.starts.held.Load() {
+		ahead += k.starts.Len()
+	}
+	if usual*time.Duration(ahead) > 2*slice*time.Duration(k.running) && k.running < maxLoops() {
 		k.running++
 		go k.run()
 	}
 }
 
-// next returns the connection whose turn it is, and whether that is from the first queue. If there is none, the caller is
-// no longer a loop.
-func (k *crew) next() (_ entry, first bool) {
+// next returns whose turn it is, and whether that is from the first queue. If there is none, the caller is no longer a loop,
+// unless it must stay for the starts that are held back.
+func (k *crew) next(now time.Time) (_ entry, first, stays bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	switch {
+	case (k.len() == 0 || k.starts.owed > 0) && k.starts.due(now):
+		return k.starts.pop(now), false, true
+	case k.len() == 0 && k.running == 1 && k.starts.Len() > 0:
+		return entry{}, false, true
 	case k.len() == 0:
 		k.running, k.ahead = k.running-1, 0
-		return entry{}, false
+		return entry{}, false, false
 	case k.queues[1].len() == 0 || k.queues[0].len() > 0 && k.ahead <= 0:
 		k.ahead = min(k.ahead, 0)
-		return k.queues[0].pop(), true
+		return k.queues[0].pop(), true, true
 	}
 	k.ahead = max(k.ahead, 0)
-	return k.queues[1].pop(), false
+	return k.queues[1].pop(), false, true
 }
 
 func (k *crew) len() int { return k.queues[0].len() + k.queues[1].len() }
@@ -190,7 +218,7 @@ func (k *crew) waiting() int64 {
 	return int64(k.len())
 }
 
-// lag returns the longest that a connection has been waiting for its turn to read, in the first queue and in either.
+// lag returns the longest that a connection has been waiting for its turn, in the first queue and in either.
 func (k *crew) lag() (first, either time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -211,8 +239,9 @@ type queue struct {
 }
 
 type entry struct {
-	conn  *conn
-	since time.Time // when its bytes may have arrived; zero for writing
+	conn   *conn
+	since  time.Time // when its bytes may have arrived, or were written to its calls
+	stream *stream   // if the turn is to start this
 }
 
 func (q *queue) len() int { return len(q.entries) - q.taken - q.held }

@@ -114,7 +114,7 @@ func TestClientsAreLookedAtOnceInASliceWhileRequestsKeepComingAndNeverWhenIdle(t
 				sent := time.Now()
 				p.arrive(s, func(c *conn) bool {
 					longest.Store(max(longest.Load(), int64(time.Since(sent))))
-					claimed.Store(max(claimed.Load(), int64(c.waited)))
+					claimed.Store(max(claimed.Load(), int64(c.w.now.Sub(c.w.came))))
 					return false
 				})
 				time.Sleep(gap)

@@ -3,6 +3,7 @@ package api
 import (
 	"container/list"
 	"hash/maphash"
+	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -34,12 +35,28 @@ func keyOf(h *link.Headers) uint64 {
 	return maphash.Comparable(clientSeed, [link.XAPIKey + 1]string(h[:])) | 1
 }
 
-// charged returns who is charged for the space that a call takes. p may be nil.
-func (p *place) charged() room.Client {
-	if p == nil {
-		return room.Client{}
+// charged returns who is charged for what a client takes.
+func (c client) charged() room.Client { return room.Client{Key: c.key ^ c.address, Group: c.address} }
+
+// A demand counts the calls that each client has lately made, refused or not, and those that it keeps open.
+type demand struct {
+	shares room.Shares
+	aged   time.Time
+}
+
+// note counts a call, and returns its client's modesty. open has the calls that are open.
+func (d *demand) note(now time.Time, who client, open map[client]*share) room.Modesty {
+	if age := now.Sub(d.aged); age >= time.Second {
+		d.shares.Age(math.Exp2(-age.Seconds()))
+		d.aged = now
+		for c, s := range open {
+			if c.key != 0 {
+				d.shares.Add(c.charged(), int64(s.size()))
+			}
+		}
 	}
-	return room.Client{Key: p.key ^ p.address, Group: p.address}
+	d.shares.Add(who.charged(), 1)
+	return d.shares.Modesty(who.charged())
 }
 
 // places counts who holds the places of one kind. It is safe for concurrent use.
@@ -241,12 +258,14 @@ func withLeaving(limit int) int64 { return int64(limit + min(limit/2, 512)) }
 
 // reserve finds a place for a stream's call, and reports whether there is one.
 func (s *server) reserve(st *stream) (ok bool) {
-	h, from := &st.head, &st.conn.socket
+	h, from, w := &st.head, &st.conn.socket, st.conn.w
 	who := client{from.clientAddress(h), keyOf(&h.headers)}
 	s.callPlaces.mu.Lock()
-	h.modest = s.callPlaces.rival(who) != nil
+	h.modesty = s.demand.note(w.now, who, s.callPlaces.shares)
 	s.callPlaces.mu.Unlock()
-	if s.Overloaded != nil && s.Overloaded(who.address, h.modest, st.conn.waited) {
+	full, waited := s.readers.full(w.now, h.modesty)
+	if s.Overloaded(h.modesty, full, waited+w.now.Sub(w.came)) {
+		st.conn.heavy.Store(true) // Its next request is likely to be refused too, and so must not delay others.
 		return false
 	}
 	st.place = place{client: who, socket: from, stream: st, late: s.leaving.Err() != nil && !s.sendsAway(from)}

@@ -24,10 +24,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tapseal/tapseal/core/backlog"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -53,9 +55,12 @@ type Options struct {
 	UntilTick func() time.Duration
 
 	// Overloaded, if it is set, is asked once for each request, before its body is read or parsed. If it returns true, the
-	// request is refused with [openai.ErrOverloaded]. It is given a hash of the client's address, [Call.Modest], and for how
-	// long the request has waited for the server. It must not block.
-	Overloaded func(address uint64, modest bool, waited time.Duration) bool
+	// request is refused with [openai.ErrOverloaded]. It is told for how long requests wait for the server, and whether its queue
+	// is full, in which case it must return true. It is asked again if it proves so later. It must not block.
+	Overloaded func(m room.Modesty, full bool, waited time.Duration) bool
+
+	// Behind, if it is set, says whether output has waited in the backend for over [LateAnswer]. It must not block.
+	Behind func() bool
 
 	// Flush, if it is set, is called after some calls have been started or cancelled, so that the backend can pass them on
 	// together. It must not block.
@@ -112,9 +117,9 @@ type server struct {
 	stalls  stallClock
 	began   time.Time
 
-	large, huge            largeTurns
-	handshakes             handshakeTurns
-	connPlaces, callPlaces places
+	handshakes, large, huge *turns // Huge requests have their own, so that no agent's call waits behind them.
+	connPlaces, callPlaces  places
+	demand                  demand // guarded by callPlaces.mu
 
 	conns     atomic.Int64 // open sockets
 	calls     atomic.Int64 // reservations
@@ -158,6 +163,9 @@ func newServer(backend Backend, o Options) *server {
 	if o.FieldRules == nil {
 		o.FieldRules = func() (none wire.FieldRules) { return none }
 	}
+	if o.Overloaded == nil {
+		o.Overloaded = func(_ room.Modesty, full bool, _ time.Duration) bool { return full }
+	}
 	if o.Flush == nil {
 		o.Flush = func() {}
 	}
@@ -173,9 +181,9 @@ func newServer(backend Backend, o Options) *server {
 	s.callPlaces = places{limit: o.MaxCalls, shares: map[client]*share{}}
 	s.bytes, s.openBytes = memory{limit: o.MaxBytes}, memory{limit: o.MaxOpenBytes, kind: 1}
 	s.answerBytes = memory{limit: o.MaxBytes, kind: 2}
-	s.large.init()
-	s.huge.init()
-	s.readers.reads = true
+	s.handshakes, s.large, s.huge = newTurns(1), newTurns(2), newTurns(2)
+	s.readers.late = func() bool { _, lag := o.Writers.lag(); return lag > LateAnswer || o.Behind != nil && o.Behind() }
+	s.readers.reads, s.readers.starts.Queue = true, backlog.Queue{Target: TargetWait, Burst: BurstWait}
 
 	o.Metrics.Gauge("http_connections", "Open connections of clients.", monitor.Of(s.conns.Load))
 	o.Metrics.Gauge("http_waiting_steps", "Connections that wait for their turn to be read.", monitor.Of(s.readers.waiting))
@@ -315,7 +323,7 @@ func (s *server) start(st *stream, body []byte, fit func(int) bool) (*Call, *ope
 		Shape:        request.Shape(),
 		Headers:      h.headers,
 		Client:       st.place.charged(),
-		Modest:       h.modest,
+		Modesty:      h.modesty,
 		Heavy:        s.openBytes.heavy(&st.place, int64(len(body))),
 		EveryRelease: request.Stream && h.receipts != "",
 		WantsLeases:  h.receipts != "",

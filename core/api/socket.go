@@ -39,7 +39,6 @@ type socket struct {
 	// For tenure.go.
 	accepted time.Time
 	tenure   float64
-	refused  atomic.Bool
 
 	place   place
 	evicted atomic.Bool // it has lost its place, and takes no more calls
@@ -47,7 +46,7 @@ type socket struct {
 	calls   []*place
 
 	// Owned by the goroutine that opens the connection, and then guarded by its lock.
-	stepBegan   time.Time     // zero unless it has a turn: see handshakes.go
+	stepBegan   time.Time     // zero unless it has a turn: see turns.go
 	awaited     time.Duration // for how long the handshake has waited for the client
 	stepped     bool          // it has had a turn
 	abandoned   bool          // its client left before that was given
@@ -145,25 +144,29 @@ func (s *socket) readStep() error {
 		return err
 	}
 	s.awaited += time.Since(began)
-	s.server.handshakes.begin(handshakeLine{s.place.address, s.stepped})
+	s.asksHealth = s.asksHealth || bytes.HasPrefix(message[:n], []byte("GET /health "))
+	if !s.server.handshakes.begin(line{s.place.address, s.stepped || s.asksHealth}, nil) {
+		return net.ErrClosed
+	}
 	s.stepBegan, s.stepped = time.Now(), true
 	s.abandoned = s.wasReset()
 	if s.abandoned {
 		return net.ErrClosed
 	}
-	s.ahead, s.asksHealth = message[:n], s.asksHealth || bytes.HasPrefix(message[:n], []byte("GET /health "))
+	s.ahead = message[:n]
 	return nil
 }
 
 // endStep ends the step of a handshake, if one has begun.
 func (s *socket) endStep() {
 	if !s.stepBegan.IsZero() {
-		took := time.Since(s.stepBegan)
+		rest := shortestBreak
 		if s.abandoned { // Those must leave as fast as they are accepted.
-			took = 0
+			rest = 0
+		} else if s.server.readers.crowded() {
+			rest = 3 * min(time.Since(s.stepBegan), slice) // Any more is probably a wait for the processor.
 		}
-		lag, _ := s.server.readers.lag()
-		s.server.handshakes.end(took, lag)
+		s.server.handshakes.end(rest)
 		s.stepBegan = time.Time{}
 	}
 }

@@ -31,27 +31,23 @@ func (c *stallClock) run(ctx context.Context, readers *crew) {
 
 // look notes that the process is running, and whether clients' work is being held back.
 func (c *stallClock) look(behind bool) {
+	stalled := c.read()
+	if behind {
+		stalled += sleep.Tick
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stalled, c.looked = c.stalled+c.overdue(), time.Now()
-	if behind {
-		c.stalled += sleep.Tick
-	}
+	c.stalled, c.looked = stalled, time.Now()
 }
 
-// overdue returns for how long the next look has been plainly late. The caller holds mu.
-func (c *stallClock) overdue() time.Duration {
-	if c.looked.IsZero() {
-		return 0
-	}
-	return max(time.Since(c.looked)-2*sleep.Tick, 0)
-}
-
-// read returns the sum of all the stalls so far. That includes one from which the process has only just woken.
+// read returns the sum of all the stalls so far. That includes the time for which the next look has been plainly late.
 func (c *stallClock) read() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.stalled + c.overdue()
+	if c.looked.IsZero() {
+		return c.stalled
+	}
+	return c.stalled + max(time.Since(c.looked)-2*sleep.Tick, 0)
 }
 
 // timedOut returns the error for a body that had not arrived by its deadline. before is what the stall clock read when it began.

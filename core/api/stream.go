@@ -1,10 +1,11 @@
 package api
 
 import (
-	"bytes"
 	"net/http"
 	"time"
 
+	"github.com/tapseal/tapseal/core/backlog"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/threads"
 	"github.com/tapseal/tapseal/core/wire"
@@ -27,7 +28,10 @@ type stream struct {
 	arrived     time.Time     // see [Call.Arrived]
 	stalled     time.Duration // what the server's stall clock read then
 	body        []byte
-	uploading   bool          // the body is wanted, and has not ended
+	uploading   bool // the body is wanted, and has not ended
+	waits       bool // in the queue of starts
+	dropped     bool // it has left that unstarted; set under the readers' lock
+	ticket      backlog.Ticket
 	gone        chan struct{} // for a request that is parsed aside; closed with the stream
 
 	// The client must have sent more of the body, or made room in its window, by the deadline, unless that is zero.
@@ -98,21 +102,36 @@ func (st *stream) stopUpload() {
 	})
 }
 
-// start starts the call of a request that has been uploaded. One that is large, or must wait for the backend, is started
-// aside. Its connection is still read, and it costs nothing more if its client leaves first.
+// start has the call of a request started, now that it has been uploaded. One that is large, or must wait for the backend, is
+// started aside. Either way its connection is still read, and it costs nothing more if its client leaves first.
 func (st *stream) start() {
-	c, s, body := st.conn, st.conn.server, st.body
-	st.body, st.arrived = nil, c.arrival()
-	if len(body) <= largestStep && s.isOpen() {
-		call, e := s.start(st, body, st.reservation.fit)
-		st.started(call, e, len(body))
+	c, s := st.conn, st.conn.server
+	st.arrived = c.arrival()
+	if st.reservation.memory == nil { // It is in the scratch.
+		st.reservation.memory = borrow(max(len(st.body), 1))
+		st.body = append((*st.reservation.memory)[:0], st.body...)
+	}
+	if len(st.body) <= largestStep && s.isOpen() {
+		st.waits = true
+		s.readers.queueStart(st, c.w.now)
 		return
 	}
-	if st.reservation.memory == nil { // It is in the scratch.
-		body = bytes.Clone(body)
-	}
 	st.gone = make(chan struct{})
-	go st.startAside(c, body)
+	go st.startAside(c, st.body)
+	st.body = nil
+}
+
+// startTurn is called when the stream leaves the queue of starts.
+func (st *stream) startTurn() {
+	s, body, waited := st.conn.server, st.body, st.waits
+	st.body, st.waits = nil, false
+	if waited && st.dropped {
+		s.Overloaded(st.modesty, true, BurstWait)
+		st.answer(nil, openai.ErrOverloaded)
+	} else if waited {
+		call, e := s.start(st, body, st.reservation.fit)
+		st.started(call, e, len(body))
+	}
 }
 
 // startAside does not need the connection's lock.
@@ -120,11 +139,14 @@ func (st *stream) startAside(c *conn, body []byte) {
 	s := c.server
 	<-s.opened
 	if len(body) > largestStep {
-		turns := s.turnsOf(body)
-		if !turns.begin(st.gone) {
+		turns := s.large
+		if len(body) > link.HugePrompt {
+			turns = s.huge
+		}
+		if !turns.begin(line{st.place.address, true}, st.gone) {
 			return
 		}
-		defer turns.end()
+		defer turns.end(0)
 		threads.BeforeLongTask()
 	}
 	select {
@@ -207,7 +229,10 @@ func (st *stream) close(why wire.FinishReason) {
 		}
 		st.call.free()
 	}
-	if st.gone != nil {
+	if st.waits {
+		st.waits = false
+		c.server.readers.dropStart(st)
+	} else if st.gone != nil {
 		close(st.gone)
 		st.reservation.memory = nil // It may still be being parsed.
 	}

@@ -3,35 +3,25 @@ package api
 import (
 	"context"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
 )
 
 // This file decides when a client must connect again. A balancer chooses a server only for a new connection, so a client
-// that kept its own for ever would stay with a server that is overloaded or cannot serve.
+// that kept its own for ever would stay with a server that has too many or cannot serve.
 //
-// A connection has a tenure, which is shorter the worse it is served. Once that is over, the client is told to leave in
+// A connection has a tenure, which is far shorter at a server that cannot serve. Once that is over, the client is told to leave in
 // the way that loses no request: by "Connection: close" in its next response, or by GOAWAY. A drain has its own rules.
 
 const (
 	// A tenure lasts between half of its limit and all of it, so that clients who came together do not leave together.
 	usualTenure   = 4 * time.Minute
-	refusedTenure = 20 * time.Second // after a 429; any less, and handshakes would add much to an overload
-	failingTenure = time.Second      // for a client that comes though /health has long been failing
+	failingTenure = time.Second // for a client that comes though /health has long been failing
 )
 
 // drawTenure returns the share of a tenure's limit that a new connection gets.
 func drawTenure() float64 { return 0.5 + rand.Float64()/2 }
-
-// noteRefusal is called with each error that a client is sent, or nil.
-func (s *socket) noteRefusal(e *openai.Error) {
-	if e != nil && e.Status == http.StatusTooManyRequests {
-		s.refused.Store(true)
-	}
-}
 
 // outstayed reports whether the connection's tenure is over. For as long as a balancer may take to notice that /health
 // fails, a new connection has none, so that it is never left idle.
@@ -41,8 +31,6 @@ func (s *socket) outstayed() bool {
 		return true
 	} else if since != nil {
 		limit = failingTenure
-	} else if s.refused.Load() {
-		limit = refusedTenure
 	}
 	return time.Since(s.accepted) > time.Duration(s.tenure*float64(limit))
 }

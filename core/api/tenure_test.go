@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/knownbug"
@@ -47,7 +48,7 @@ func withTenant(t *testing.T, test func(*tenant)) {
 				c := &tenant{t: t, url: "http://" + address}
 				c.dial = func() (net.Conn, error) { return machine.Dial(t.Context(), address) }
 				go api.Serve(t.Context(), l, openaitest.Backend(c.answer), api.Options{
-					Overloaded: func(uint64, bool, time.Duration) bool { return c.overloaded.Load() },
+					Overloaded: func(room.Modesty, bool, time.Duration) bool { return c.overloaded.Load() },
 					Serves:     func() bool { return !c.failing.Load() },
 				})
 				transport := &http.Transport{Protocols: new(http.Protocols)}
@@ -132,10 +133,10 @@ func TestABusyClientConnectsAgainEveryFewMinutesAndLosesNoRequest(t *testing.T) 
 	})
 }
 
-func TestAClientThatIsRefusedForLoadLeavesSoonButNotAtOnce(t *testing.T) {
+func TestAClientThatIsRefusedForLoadKeepsItsConnectionAsLongAsAnother(t *testing.T) {
 	withTenant(t, func(c *tenant) {
 		c.overloaded.Store(true)
-		if stayed := c.askUntilRedial(http.StatusTooManyRequests); stayed < 10*time.Second || stayed > 21*time.Second {
+		if stayed := c.askUntilRedial(http.StatusTooManyRequests); stayed < 115*time.Second || stayed > 245*time.Second {
 			c.t.Errorf("it stayed for %v", stayed)
 		}
 	})
@@ -323,7 +324,7 @@ func TestNodesClientIsNotSentAwayWhileAnAnswerWaits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var failing atomic.Bool
-			s := newStage(t, api.Options{Serves: func() bool { return !failing.Load() }, Overloaded: func(uint64, bool, time.Duration) bool { return failing.Load() }})
+			s := newStage(t, api.Options{Serves: func() bool { return !failing.Load() }, Overloaded: func(room.Modesty, bool, time.Duration) bool { return failing.Load() }})
 			c := s.dialHTTP2(settings...)
 			c.post(1, unstreamed)
 			call := await(t, s.calls)

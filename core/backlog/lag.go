@@ -9,15 +9,19 @@ import "time"
 // avoided for four times as long. So a server that stays sick costs only a few requests, and a hiccup costs it only a moment.
 
 const (
-	lagSlack                  = spanLength / 2
-	firstAvoided, mostAvoided = 2 * spanLength, 160 * spanLength
+	lagSlack                  = 25 * time.Millisecond
+	firstAvoided, mostAvoided = 100 * time.Millisecond, 8 * time.Second
 	trials                    = 8
 	// fewLate requests must be waiting. On a quiet link, the news that one has begun may wait for a heartbeat.
 	fewLate = 4
 )
 
-// lag is a queue's state for this file.
-type lag struct {
+// A Server is the queue of one of a link's servers, which says only how many requests it has begun.
+type Server struct {
+	Queue
+	Usual  *time.Duration // shared by the link: a moving average of how long the oldest has waited when it leaves
+	Gather time.Duration  // for how long the server has asked that requests be kept from it, to come in batches
+
 	until   time.Time     // it is avoided
 	avoided time.Duration // for so long, the last time
 	trials  int           // how many more must be in time
@@ -25,33 +29,36 @@ type lag struct {
 }
 
 // Lags reports whether a new request should go to another server, if there is one.
-func (q *Queue) Lags(now time.Time) bool {
-	q.checkLag(now)
-	return q.lag.late || now.Before(q.lag.until) || q.lag.trials > 0 && len(q.joined) > 0
+func (s *Server) Lags(now time.Time) bool {
+	s.checkLag(now)
+	return s.late || now.Before(s.until) || s.trials > 0 && s.length > 0
 }
 
-func (q *Queue) checkLag(now time.Time) {
-	l := &q.lag
-	if l.late || len(q.joined) == 0 || l.trials == 0 && len(q.joined) < fewLate || now.Sub(q.joined[0]) <= 2*q.Link.wait+lagSlack+q.Gather {
+func (s *Server) checkLag(now time.Time) {
+	if s.late || s.length == 0 || s.trials == 0 && s.length < fewLate || s.Waited(now) <= 2**s.Usual+lagSlack+s.Gather {
 		return
 	}
-	l.late, l.trials = true, trials
-	if !now.Before(l.until) {
-		l.avoided = min(max(4*l.avoided, firstAvoided), mostAvoided)
-		l.until = now.Add(l.avoided)
+	s.late, s.trials = true, trials
+	if !now.Before(s.until) {
+		s.avoided = min(max(4*s.avoided, firstAvoided), mostAvoided)
+		s.until = now.Add(s.avoided)
 	}
 }
 
-// noteWait is called just before the oldest request leaves the queue.
-func (q *Queue) noteWait(now time.Time) {
-	q.checkLag(now)
-	l := &q.lag
-	q.Link.wait += (now.Sub(q.joined[0]) - q.Link.wait) / 32
-	if !l.late && !now.Before(l.until) {
-		l.trials = max(l.trials-1, 0)
+// Advance notes that so many requests have begun or ended, of all that ever joined. Any number is safe.
+func (s *Server) Advance(now time.Time, total uint64) {
+	if s.length == 0 || Ticket(total) <= s.first {
+		return
 	}
-	if l.trials == 0 {
-		l.avoided = 0
+	s.checkLag(now)
+	*s.Usual += (s.Waited(now) - *s.Usual) / 32
+	if !s.late && !now.Before(s.until) {
+		s.trials = max(s.trials-1, 0)
 	}
-	l.late = false
+	if s.trials == 0 {
+		s.avoided = 0
+	}
+	for s.late = false; s.length > 0 && s.first < Ticket(total); {
+		s.Begin(now, s.first)
+	}
 }

@@ -27,6 +27,7 @@ const (
 type Shares struct {
 	keys, groups counts
 	total        int64
+	squares      [2]float64 // the sums of those of the keys' and the groups' first rows
 }
 
 // counts is a count-min sketch: a hash adds to one counter in each row, and holds no more than the least of those.
@@ -36,10 +37,12 @@ const columns = 1 << 11
 
 func (c *counts) of(hash uint64) int64 { return min(c[0][hash>>8%columns], c[1][hash>>32%columns]) }
 
-func (c *counts) add(hash uint64, bytes int64) {
-	for _, n := range [...]*int64{&c[0][hash>>8%columns], &c[1][hash>>32%columns]} {
-		*n = max(*n+bytes, 0)
-	}
+// add returns by how much the sum of the first row's squares has grown.
+func (c *counts) add(hash uint64, bytes int64) float64 {
+	first, second := &c[0][hash>>8%columns], &c[1][hash>>32%columns]
+	was := *first
+	*first, *second = max(was+bytes, 0), max(*second+bytes, 0)
+	return float64(*first-was) * float64(*first+was)
 }
 
 // Fits reports whether a client may add so many bytes, while so many are free. Nobody is taken to hold more than most,
@@ -54,9 +57,31 @@ func (s *Shares) Fits(c Client, bytes, free, most int64) bool {
 
 // Add charges a client. A negative number gives an earlier charge back.
 func (s *Shares) Add(c Client, bytes int64) {
-	s.keys.add(c.Key, bytes)
-	s.groups.add(c.Group, bytes)
+	s.squares[0] += s.keys.add(c.Key, bytes)
+	s.squares[1] += s.groups.add(c.Group, bytes)
 	s.total = max(s.total+bytes, 0)
+}
+
+// Modesty says how far a client is favoured when there is not enough for all.
+type Modesty int
+
+// A group ranks above a key, since anybody can make up keys.
+const (
+	Ordinary Modesty = iota
+	ModestKey
+	ModestGroup
+)
+
+// Modesty finds a client modest if it holds under half as much as the holder of a typical unit. So nobody is modest among equals, and
+// a small client is beside one flood or beside fifty.
+func (s *Shares) Modesty(c Client) Modesty {
+	switch total := float64(s.total); {
+	case float64(2*s.groups.of(c.Group)+2)*total < s.squares[1]:
+		return ModestGroup
+	case float64(2*s.keys.of(c.Key)+2)*total < s.squares[0]:
+		return ModestKey
+	}
+	return Ordinary
 }
 
 // Total returns what all clients hold together.
@@ -64,9 +89,13 @@ func (s *Shares) Total() int64 { return s.total }
 
 // Age keeps only a part of every charge, because the store has freed the rest.
 func (s *Shares) Age(keep float64) {
-	for _, row := range [...]*[columns]int64{&s.keys[0], &s.keys[1], &s.groups[0], &s.groups[1]} {
+	s.squares = [2]float64{}
+	for r, row := range [...]*[columns]int64{&s.keys[0], &s.groups[0], &s.keys[1], &s.groups[1]} {
 		for i, n := range row {
 			row[i] = int64(float64(n) * keep)
+			if r < len(s.squares) {
+				s.squares[r] += float64(row[i]) * float64(row[i])
+			}
 		}
 	}
 	s.total = int64(float64(s.total) * keep)

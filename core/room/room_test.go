@@ -65,3 +65,20 @@ func TestNobodyIsRefusedForChargesThatTheStoreDoesNotHold(t *testing.T) {
 		t.Error("a refund left the client in credit")
 	}
 }
+
+func TestASmallClientIsModestBesideOneFloodOrFiftyAndNobodyIsAmongEquals(t *testing.T) {
+	client := func(key, group uint64) Client { return Client{key<<8 | key<<32, group<<8 | group<<32} }
+	for _, floods := range []uint64{1, 50} {
+		var s Shares
+		for key := range floods {
+			s.Add(client(key, 0), 400)
+		}
+		s.Age(0.5)
+		s.Add(client(100, 0), 5)
+		s.Add(client(101, 1), 5)
+		got := [...]Modesty{s.Modesty(client(0, 0)), s.Modesty(client(100, 0)), s.Modesty(client(101, 1))}
+		if got != [...]Modesty{Ordinary, ModestKey, ModestGroup} {
+			t.Errorf("beside %d floods, got %v", floods, got)
+		}
+	}
+}

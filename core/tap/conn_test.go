@@ -69,7 +69,7 @@ func TestAConnectionThatTheQuotaHeldUpIsNotLostByTheOperator(t *testing.T) {
 		s, dropped := &session{tap: &tap{self: self}}, false
 		s.behind = held
 		c := &conn{session: s, open: map[uint64]*exchange{}, drop: func(error) { dropped = true }}
-		c.backlog.Link = &s.backlog
+		c.backlog.Usual = &s.usualWait
 		old := &exchange{call: new(api.Call), admitted: time.Now().Add(-self.Accord().Limits().MaxAge.Duration - 2*wire.CancelTime)}
 		young := &exchange{call: new(api.Call), admitted: time.Now()}
 		c.begin(old, new(link.Exchange))

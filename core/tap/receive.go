@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
@@ -56,6 +57,7 @@ func (c *conn) receive(ctx context.Context) error {
 			woke = now
 		}
 		c.frameWait.add(now.Sub(woke))
+		c.late.Store(!c.forSeeds && now.Sub(woke) > api.LateAnswer)
 		if !c.forSeeds && c.session.noteLate(now.Sub(woke)) {
 			c.session.ticker.unread.Store(true)
 		}
@@ -64,6 +66,12 @@ func (c *conn) receive(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// framesAreLate is [api.Options.Behind]. It is true while a gateway's frames have long been coming faster than the tap takes them.
+func (t *tap) framesAreLate() bool {
+	s := t.session.Load()
+	return s != nil && slices.ContainsFunc(s.liveConns(), func(c *conn) bool { return c.late.Load() && s.silence(c, time.Now()) < api.LateAnswer })
 }
 
 // noteState takes in what every message says of the gateway. One that has nothing else is a heartbeat.

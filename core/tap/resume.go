@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
@@ -189,7 +190,7 @@ func (s *session) move(x *exchange, request *link.Exchange, served time.Time) (m
 		// It waits out an outage of the vaults or the replicas, like the answers that have not moved.
 		alive := func(c *conn) bool { return time.Duration(c.awaited.Load()) < deadAfter }
 		return false, slices.ContainsFunc(s.conns, alive) && time.Since(served) < lanewriter.CutAfter
-	case c.full(true) || !c.sliced.fits(len(request.Prompt), 0, s.maxBody()):
+	case c.full(room.ModestGroup) || !c.sliced.fits(len(request.Prompt), 0, s.maxBody()):
 		return false, true
 	}
 	c.begin(x, request)

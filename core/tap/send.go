@@ -139,9 +139,9 @@ func (c *conn) send(now time.Time, withSlice bool) (more bool) {
 		out.sending = s.counters.Admitted
 	}
 	out.msg.Renew, c.renew, c.queued, more = c.renew, 0, 0, c.sliced.bytes > 0
-	c.shedding = s.backlog.Overloaded(now)
+	c.shedding = c.backlog.Refusing(now)
 	out.msg.Refusing = c.shedding
-	out.msg.BehindUs = uint32(max(s.backlog.Waited(), c.frameWait.get()).Microseconds())
+	out.msg.BehindUs = uint32(max(s.requestWait, c.frameWait.get()).Microseconds())
 	out.msg.CommitUs = uint32(c.commitWait.get().Microseconds())
 	s.mu.Unlock()
 

@@ -3,8 +3,6 @@ package engine
 import (
 	"sync"
 	"time"
-
-	"github.com/tapseal/tapseal/core/backlog"
 )
 
 // This file has an overloaded server's clients refused at once. It tells overload from a burst, which is queued: only
@@ -39,7 +37,7 @@ type line struct {
 type motion struct {
 	least  time.Duration    // that any has waited, which is the time to read a prompt
 	gaps   [2]time.Duration // between beginnings, in the last two stretches
-	growth backlog.Trend    // over stretches
+	growth Trend            // over stretches
 	batch  int              // the most requests that one client has had, as far as they may be a batch
 
 	since         time.Time // when this stretch began

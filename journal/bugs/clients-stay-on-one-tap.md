@@ -8,4 +8,4 @@
 
 **Fix.** [Each connection has a tenure](../health.md#tenures), which a 429 shortens.
 
-**Test.** `TestABusyClientConnectsAgainEveryFewMinutesAndLosesNoRequest` and `TestAClientThatIsRefusedForLoadLeavesSoonButNotAtOnce`.
+**Test.** `TestABusyClientConnectsAgainEveryFewMinutesAndLosesNoRequest`. The shorter tenure after a 429 has since gone: see [one queue](../one-queue.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A lasting loss of capacity is refused only once about two seconds of traffic wait.
 
-**Test.** `TestAGatewayThatLosesMostOfASecondHasNothingRefused`, in `test/overload`, and `TestASlowSecondHasNothingRefused`.
+**Test.** [One queue](../one-queue.md) has since given up this aim. What is left of it is in `TestAGatewayThatLosesMostOfASecondHasNoMoreRefusedThanItLost` and `TestAShortPauseABurstOrSlowNewsHasNothingRefused`.

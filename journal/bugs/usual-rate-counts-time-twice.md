@@ -5,5 +5,5 @@ went back, and that time was counted twice. A lower usual rate [excuses less of 
 
 **Fix.** The clock never goes back.
 
-**Test.** `TestNewsThatComesOutOfOrderDoesNotLowerTheUsualRate`, in which 1,000 a second were taken for 571. The effect
+**Test.** The usual rate has since gone, for [one queue](../one-queue.md), and its test with it, in which 1,000 a second were taken for 571. The effect
 on real processes was not measured.

@@ -60,6 +60,7 @@ type rig struct {
 	capacity     atomic.Uint32 // what the gateway tells the tap
 	refusing     atomic.Bool   // likewise
 	paused       atomic.Bool   // the gateway sends no heartbeats
+	begins       atomic.Bool   // the gateway says that it has begun each request, and not only those that it has answered
 	closed       atomic.Bool   // the gateway takes no new connection
 	lacks        atomic.Value  // of []byte: the profiles for which it has no engine
 	recordKey    []byte        // without one, the tap masks and pads nothing
@@ -84,7 +85,8 @@ type conn struct {
 	stopping atomic.Bool   // this gateway alone refuses
 	stuck    atomic.Bool   // likewise, and it takes no seeds either
 	taken    atomic.Uint64 // as the tap last said
-	prompts  []uint32      // the counts that its frames state
+	begun    atomic.Uint64
+	prompts  []uint32 // the counts that its frames state
 }
 
 func (c *conn) send(data []byte) error {
@@ -92,6 +94,7 @@ func (c *conn) send(data []byte) error {
 	defer c.mu.Unlock()
 	m := &linkpb.Message{Data: data, Capacity: c.capacity.Load(), Refusing: c.refusing.Load(), RecordKey: c.key}
 	m.Refusing, m.TakesSeeds = m.Refusing || c.stopping.Load() || c.stuck.Load(), c.stopping.Load()
+	m.Begun = c.begun.Load()
 	m.Lacks, _ = c.lacks.Load().([]byte)
 	if data != nil {
 		m.PromptTokens = c.prompts
@@ -136,6 +139,9 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 			return err
 		}
 		c.taken.Store(msg.Taken)
+		if r.begins.Load() {
+			c.begun.Add(uint64(len(batch.Start)))
+		}
 		batch.Start = slices.DeleteFunc(batch.Start, arriving.Awaits)
 		whole, err := arriving.Add(msg.Slice)
 		if err != nil {

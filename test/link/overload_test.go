@@ -41,10 +41,11 @@ func (r *rig) wantRefusedUnread() {
 	}
 }
 
-// The operator decides how long requests wait. That must not let it have any refused, and nor must a pause.
+// Answers that are slow to come are no queue of the tap's, once the gateway has begun them.
 func TestASlowGatewayHasNothingRefusedUntilItIsFull(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
+		r.begins.Store(true)
 		c, x := r.ask(true)
 		x.answer("quick", wire.Stop)
 		c.rest()
@@ -75,6 +76,7 @@ func TestALinkGetsItsRateAndTheRestIsRefusedUnread(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const rate, burst, seconds = 8, 3, 2
 		r := newRig(t)
+		r.begins.Store(true)
 		r.stopTap()
 		r.run("tap-0", func(ctx context.Context, self *node.Self) error {
 			return tap.Run(ctx, self, tap.Options{MaxRate: rate})

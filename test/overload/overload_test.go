@@ -150,7 +150,7 @@ func TestPausesHaveNothingRefused(t *testing.T) {
 	})
 }
 
-func TestAGatewayThatLosesMostOfASecondHasNothingRefused(t *testing.T) {
+func TestAGatewayThatLosesMostOfASecondHasNoMoreRefusedThanItLost(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var slower atomic.Int64
 		c := startVarying(t, func() time.Duration { return time.Duration(1+slower.Load()) * time.Second / limit }, true)
@@ -160,7 +160,8 @@ func TestAGatewayThatLosesMostOfASecondHasNothingRefused(t *testing.T) {
 		slower.Store(4)
 		time.Sleep(time.Second)
 		slower.Store(0)
-		if r := <-done; len(r.refusals) > 0 || p99(r.answers) < time.Second/4 {
+		const lost = limit*7/10 - limit/5 // what came in that second, less what it served
+		if r := <-done; len(r.refusals) > lost || p99(r.answers) < time.Second/8 || p99(r.answers) > time.Second {
 			t.Errorf("%d were refused, and answers took %v", len(r.refusals), p99(r.answers))
 		}
 	})

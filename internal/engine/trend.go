@@ -1,4 +1,4 @@
-package backlog
+package engine
 
 // A Trend tells a queue that keeps growing from one that a burst has filled. Its owner divides time into spans, in whatever way
 // suits its server's speed, and notes how each has ended. The zero value is a queue that is not growing.

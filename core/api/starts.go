@@ -1,0 +1,85 @@
+package api
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/core/backlog"
+	"github.com/tapseal/tapseal/core/room"
+)
+
+// This file has the queue of requests that have been read, and have yet to be parsed and started. Loops read before they start
+// anything, so what a busy server has not got to waits here, where it has a length, and not in sockets. A request that finds the
+// queue full is refused from its head.
+//
+// Answers that have begun come before both. While they are late, hardly a request is started. So the queue also fills if the
+// server's time goes into streams. See journal/one-queue.md.
+
+const (
+	// TargetWait and BurstWait are the settings of each queue of requests in a tap: see [backlog.Queue].
+	TargetWait, BurstWait = 50 * time.Millisecond, 500 * time.Millisecond
+	// LateAnswer is for how long output may wait for the server, before that holds requests back.
+	LateAnswer = 100 * time.Millisecond
+
+	readsPerStart = 5 // how many times as long as starting a loop may spend on reading and refusing
+)
+
+// starts is that queue. Its crew's lock guards it.
+type starts struct {
+	backlog.Queue
+	lines [2]queue // of ordinary clients' requests and of modest ones', which take turns
+	turn  int
+	owed  time.Duration // of their share of the loops' time
+	held  atomic.Bool   // answers are late
+	last  time.Time     // when one was started
+}
+
+// due reports whether a request may be started.
+func (q *starts) due(now time.Time) bool {
+	return q.lines[0].len()+q.lines[1].len() > 0 && (!q.held.Load() || now.Sub(q.last) >= TargetWait)
+}
+
+func (q *starts) pop(now time.Time) entry {
+	if q.lines[1-q.turn].len() > 0 {
+		q.turn = 1 - q.turn
+	}
+	e := q.lines[q.turn].pop()
+	if st := e.stream; st.dropped || q.Overdue(now, e.since) {
+		st.dropped = true
+		q.Drop(st.ticket)
+	} else {
+		q.last = now
+		q.Begin(now, st.ticket)
+	}
+	return e
+}
+
+// queueStart has a stream started soon. Only a loop that reads may call it.
+func (k *crew) queueStart(st *stream, now time.Time) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	to := &k.starts.lines[min(st.modesty, 1)]
+	st.ticket, to.entries = k.starts.Join(now, 1), append(to.entries, entry{st.conn, now, st})
+}
+
+// dropStart notes that a stream has closed while it waited.
+func (k *crew) dropStart(st *stream) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	st.dropped = true
+	k.starts.Drop(st.ticket)
+}
+
+// full reports whether the queue has no room for a client, and how long its oldest has waited.
+func (k *crew) full(now time.Time, m room.Modesty) (bool, time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.starts.Full(now, m), k.starts.Waited(now)
+}
+
+// crowded reports whether light requests are waiting. Were heavy ones to count, probes that share a flood's address would fail.
+func (k *crew) crowded() bool {
+	lag, _ := k.lag()
+	full, _ := k.full(time.Now(), room.Ordinary)
+	return full || lag > 2*slice
+}
