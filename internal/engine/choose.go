@@ -16,12 +16,18 @@ import (
 // more, more of them would read that prompt. With fewer, they would be less evenly busy.
 const familySize = 4
 
+// Up to fewGateways each have a good share of every server's streams, and so need no [favourite].
+const fewGateways = 4
+
 // crowded reports whether a server has too much more than the mean load to get new conversations.
 func crowded(load int, mean float64) bool { return float64(load) > 1.25*mean+1 }
 
 // overrun reports whether it has so much more that it should lose one. Another server must then read the whole
 // conversation, which costs as much as tens of calls, so chance alone must seldom bring this about.
 func overrun(load int, mean float64) bool { return float64(load) > 1.5*mean+8 }
+
+// starved reports whether it has so much less that it gets them from any gateway, whichever is that one's [favourite].
+func starved(load int, mean float64) bool { return float64(load) < 0.75*mean }
 
 // A candidate is a member that is in service, as it was when an exchange was placed.
 type candidate struct {
@@ -58,7 +64,7 @@ func (p *Pool) place(j *job, fingerprints *placement.Fingerprints, except []*mem
 		if len(allowed) == 0 {
 			return candidate{}, false
 		}
-		j.setHome(choose(&p.fleet.placements, fingerprints, allowed))
+		j.setHome(p.choose(fingerprints, allowed))
 	}
 	c := j.home
 	p.fleet.placements.Begin(c.placed, fingerprints)
@@ -117,9 +123,10 @@ func countDown[K comparable](counts map[K]int, key K) {
 }
 
 // choose returns the candidate that has the request's conversation, or else a request like it, unless that one is too
-// busy. Otherwise it returns the least busy of the request's family. It may reorder the candidates.
-func choose(table *placement.Table, fingerprints *placement.Fingerprints, all []candidate) candidate {
-	mean := meanLoad(all)
+// busy. Otherwise it returns one of the request's family: this gateway's favourite, or else the least busy of a few. It may reorder
+// the candidates.
+func (p *Pool) choose(fingerprints *placement.Fingerprints, all []candidate) candidate {
+	table, mean := &p.placements, meanLoad(all)
 	holder := func(fingerprints []placement.Fingerprint) int {
 		for _, m := range fingerprints {
 			if id := table.Find(m); id != 0 {
@@ -140,16 +147,62 @@ func choose(table *placement.Table, fingerprints *placement.Fingerprints, all []
 	}
 	// With more gateways, each has older news of more others. They would all rush to the same few servers.
 	n := table.Gateways()
-	family := lowest(roomy, max(familySize, n*n/8), func(c candidate) uint64 { return c.placed.Rank(fingerprints.Family) })
+	family := familyOf(roomy, max(familySize, n*n/8), fingerprints.Family)
 	few := lowest(family, familySize, func(c candidate) uint64 { return c.placed.Rank(fingerprints.Opening) })
-	return slices.MinFunc(few, func(a, b candidate) int { return cmp.Compare(a.load, b.load) })
+	least := slices.MinFunc(few, func(a, b candidate) int { return cmp.Compare(a.load, b.load) })
+	if n <= fewGateways || p.usualLoad.surges(mean) || starved(least.load.Exchanges(), mean) {
+		return least
+	}
+	return favourite(family, mean, least)
 }
 
-func meanLoad(all []candidate) (mean float64) {
-	for _, c := range all {
-		mean += float64(c.load.Exchanges()) / float64(len(all))
+// A usualLoad is the mean load of about the last second.
+type usualLoad struct {
+	mean float64
+	at   time.Time
+}
+
+// surges takes in the mean load, and reports whether it is rising so fast that the news of other gateways is well out of date.
+// All would then fill the same gaps.
+func (u *usualLoad) surges(mean float64) bool {
+	now := time.Now()
+	u.mean, u.at = u.mean+(mean-u.mean)*min(now.Sub(u.at).Seconds(), 1), now
+	return mean > 1.25*u.mean
+}
+
+// familyOf returns about n of the candidates, by their ranks for a fingerprint. It may overwrite the others.
+func familyOf(all []candidate, n int, m placement.Fingerprint) []candidate {
+	rank := func(c candidate) uint64 { return c.placed.Rank(m) }
+	if n >= len(all) {
+		return all
+	} else if n <= 16*familySize {
+		return lowest(all, n, rank)
 	}
-	return mean
+	last := math.MaxUint64 / uint64(len(all)) * uint64(n) // Ranks are evenly spread, so there is no need to sort.
+	return slices.DeleteFunc(all, func(c candidate) bool { return rank(c) > last })
+}
+
+// favourite returns the candidate on which this gateway has most, of those below the mean load. If it has nothing on any, it
+// returns otherwise.
+//
+// So each gateway gathers its streams on as few servers as they need, and each message from a server carries many tokens. Nothing
+// is assigned: a gateway whose traffic grows takes over the servers that others leave. See journal/own-servers.md.
+func favourite(all []candidate, mean float64, otherwise candidate) candidate {
+	chosen, most := otherwise, 0
+	for _, c := range all {
+		if own := c.placed.Own().Exchanges(); own > most && float64(c.load.Exchanges()) < mean {
+			chosen, most = c, own
+		}
+	}
+	return chosen
+}
+
+func meanLoad(all []candidate) float64 {
+	sum := 0
+	for _, c := range all {
+		sum += c.load.Exchanges()
+	}
+	return float64(sum) / float64(len(all))
 }
 
 // lettingRest leaves out the candidates that a light load does not need, of those that would have to be kept in sight.

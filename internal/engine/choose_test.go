@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/engine/placement"
 	"github.com/tapseal/tapseal/internal/tenant"
+	"github.com/tapseal/tapseal/proto/fleetpb"
 )
 
 func TestAConversationStaysOnOneServerThroughAnyGatewayAndTheLoadIsEven(t *testing.T) {
@@ -113,20 +115,55 @@ func placing(servers int) *Pool {
 	return p
 }
 
+// placingTogether returns such pools, which tell each other what they place.
+func placingTogether(t *testing.T, gateways, servers int) (pools []*Pool) {
+	for range gateways {
+		p := placing(servers)
+		for _, other := range pools {
+			carryNews(t, p, other)
+			carryNews(t, other, p)
+		}
+		pools = append(pools, p)
+	}
+	return pools
+}
+
+func TestEachOfManyGatewaysKeepsToAFewServersAndTheLoadIsEven(t *testing.T) {
+	const gateways, servers, mean, answerTime = 16, 32, 32, 10 * time.Second
+	for name, gatewayOf := range map[string]func(*rand.Rand) int{
+		"links are uneven":        func(r *rand.Rand) int { return r.IntN(1 + r.IntN(gateways)) },
+		"one has all the traffic": func(*rand.Rand) int { return 0 },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pools, random := placingTogether(t, gateways, servers), rand.New(rand.NewPCG(1, 1))
+			for i := range 4 * servers * mean {
+				time.Sleep(answerTime / (servers * mean))
+				marks := placement.FingerprintsOf(&asking("", fmt.Sprint(i)).Request)
+				marks.Leaves = nil // which saves memory
+				p, j := pools[gatewayOf(random)], new(job)
+				c, _ := p.place(j, &marks, nil)
+				time.AfterFunc(time.Duration(random.Int64N(int64(2*answerTime))), func() { p.release(j, c, &marks, true) })
+			}
+			pairs, loads := 0, make([]int, servers)
+			for _, p := range pools {
+				for i, m := range p.members {
+					own := m.placed.Own().Exchanges()
+					pairs, loads[i] = pairs+min(own, 1), loads[i]+own
+				}
+			}
+			if pairs > 5*servers || slices.Min(loads) < mean/2 || slices.Max(loads) > mean*5/4 {
+				t.Errorf("where %s, %d pairs of a gateway and a server are in use, and the servers have %v", name, pairs, loads)
+			}
+			time.Sleep(2 * answerTime)
+		})
+	}
+}
+
 // The more gateways there are, the older is each one's news of the others.
 func TestManyGatewaysDoNotAllRushToTheSameServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const gateways, servers, mean, perSecond = 32, 100, 40, 10_000
-		var pools []*Pool
-		for range gateways {
-			p := placing(servers)
-			for _, other := range pools {
-				carryNews(t, p, other)
-				carryNews(t, other, p)
-			}
-			pools = append(pools, p)
-		}
-		loads := map[placement.ServerID]int{}
+		pools, loads := placingTogether(t, gateways, servers), map[placement.ServerID]int{}
 		for i := range servers * mean {
 			time.Sleep(time.Second / perSecond)
 			marks := placement.FingerprintsOf(&asking("", fmt.Sprint(i)).Request)
@@ -158,9 +195,12 @@ func TestAShortRequestDoesNotLeaveConversationsUnevenlyPlaced(t *testing.T) {
 }
 
 func BenchmarkPlace(b *testing.B) {
-	for _, c := range []struct{ servers, turns int }{{4, 1}, {4, 301}, {1500, 1}} {
+	for _, c := range []struct{ gateways, servers, turns int }{{1, 4, 1}, {1, 4, 301}, {1, 1500, 1}, {64, 1500, 1}} {
 		b.Run(fmt.Sprint(c), func(b *testing.B) {
 			p := placing(c.servers)
+			for range c.gateways - 1 {
+				go p.placements.Tell(b.Context(), func(*fleetpb.News) error { return nil })
+			}
 			x := asking("", slices.Repeat([]string{strings.Repeat(`if (a) {"b"} `, 60)}, c.turns)...)
 			for i := 0; b.Loop(); i++ {
 				x.Cache.Salt = fmt.Append(x.Cache.Salt[:0], i)

@@ -108,11 +108,14 @@ func (p *Pool) hasBeenAttacked(m *member) bool {
 
 // suspected returns the suspect in a server's crash, if that server has yet to come back.
 func (m *member) suspected() (who placement.Suspect, ok bool) {
+	who, at := m.placed.Barred()
+	if at.IsZero() { // Each placement asks this of every server, and the clock is slow to read.
+		return 0, false
+	}
 	since := m.entered
 	if m.inService.Load() != nil && time.Since(since) > lately { // This gateway may have yet to notice.
 		since = time.Now().Add(-lately)
 	}
-	who, at := m.placed.Barred()
 	return who, at.After(since) && m.excused.Load()
 }
 

@@ -59,6 +59,7 @@ type Pool struct {
 	unchecked    int              // how many first checks have yet to end
 	candidates   []candidate      // memory for place to use again
 	regular      regular
+	usualLoad    usualLoad
 	firstAnswers [8]time.Time // of its latest new clients, oldest first; see last.go
 	closed       bool
 }

@@ -32,7 +32,7 @@ type follower struct {
 
 func (f *follower) tell(s *Server, fingerprints []Fingerprint) {
 	f.tellPlaced(s.ID, fingerprints)
-	f.unsent.Running[uint32(s.ID)] = int64(s.own)
+	f.unsent.Running[uint32(s.ID)] = s.own.Load()
 }
 
 func (f *follower) tellPlaced(id ServerID, fingerprints []Fingerprint) {
@@ -56,7 +56,7 @@ func (t *Table) Tell(ctx context.Context, send func(*fleetpb.News) error) error 
 	}
 	t.followers[f] = struct{}{}
 	for _, s := range t.servers {
-		if s.own > 0 {
+		if s.Own() > 0 {
 			f.tell(s, nil)
 		}
 	}

@@ -21,7 +21,7 @@ type ServerID uint32
 // A Server is what all the gateways have running on one server.
 type Server struct {
 	ID      ServerID
-	own     Load // this gateway's share; guarded by Table.mu
+	own     atomic.Int64 // this gateway's share; changed only with Table.mu held
 	running atomic.Int64
 	abused  atomic.Pointer[time.Time] // see [Server.Abused]
 	barred  atomic.Pointer[bar]
@@ -41,6 +41,9 @@ func (l Load) Bytes() int { return int(l % oneExchange) }
 
 // Load returns what the server has, from all gateways.
 func (s *Server) Load() Load { return Load(s.running.Load()) }
+
+// Own returns what it has from this gateway.
+func (s *Server) Own() Load { return Load(s.own.Load()) }
 
 // Rank returns the server's place in an order that is random for each fingerprint, and the same at every gateway.
 // Servers keep their order when others come and go. This is rendezvous hashing.
@@ -123,7 +126,7 @@ func (t *Table) End(s *Server, m *Fingerprints) { t.change(s, -m.load, nil) }
 func (t *Table) LoadOfOthers(s *Server) Load {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return s.Load() - s.own
+	return s.Load() - s.Own()
 }
 
 // Gateways returns how many are sharing their placements, this one included.
@@ -136,7 +139,7 @@ func (t *Table) Gateways() int {
 func (t *Table) change(s *Server, by Load, fingerprints []Fingerprint) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s.own += by
+	s.own.Add(int64(by))
 	s.running.Add(int64(by))
 	for _, m := range fingerprints {
 		t.put(m, s.ID)
