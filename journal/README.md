@@ -239,6 +239,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [vllm-plugin](vllm-plugin.md) | Can vLLM replay in batches, with its cache? | Yes, with four fixes in a plugin that tests itself at each start. **Replaced in part by [engines-at-full-speed](engines-at-full-speed.md)** |
 | [engines-at-full-speed](engines-at-full-speed.md) | What does replay cost a real engine, with long prompts and adapters? | Little, with our own attention for vLLM and one changed line of llama.cpp |
 | [placement](placement.md) | Which server gets a call? | The one that has its conversation, which gateways tell each other: 1.01 times the pinned prompt tokens, against 2.7 |
+| [own-servers](own-servers.md) | How does a gateway gather its streams on a few servers, with the load still even? | It prefers the one below the mean on which it has most: 41 streams for each pair, against 2.3, unless conversations change links |
 | [gpu-recipe](gpu-recipe.md) | How does `top_p` replay on GPUs, and how does a check find faults that begin at a threshold? | A `top_k` in the request, which no server can lack; and a climb through batches, filters and prompts |
 | [engine-dialects](engine-dialects.md) | What must a profile pin, test and rewrite, so that a 200 means what was asked and no flag convicts? | A checksum, tests of what the model reads, and three new dialects. A stock SGLang is dropped once it is busy |
 | [gpu-worker](gpu-worker.md) | How does idle work fit between a GPU's steps, and what can be shown with no card? | Slices of rows, in memory that it keeps, by the fastest kernel that gives the known answers |
