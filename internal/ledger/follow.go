@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,7 +111,7 @@ func (c *Client) followTaps(ctx context.Context) error {
 	onStatus := func(ctx context.Context, status quorum.Status) {
 		self.SetSealed(status.Sealed)
 		if self.Awaits(status.Progress()) {
-			if proved, err := c.ProvedProgress(ctx); err == nil {
+			if proved, err := c.ProvedProgress(ctx); err == nil && !revives(self, proved, status.Progress()) {
 				self.Advance(proved)
 			}
 		}
@@ -130,6 +131,14 @@ func (c *Client) followTaps(ctx context.Context) error {
 				self.Log.Warn("no tap answers; if one is running, it will stop serving until a vault reaches it")
 			})
 		}
+	})
+}
+
+// revives reports whether a proof would have a node admit a retired key that it now refuses, and that the tap says is dead.
+// That can happen only with a node's first proof, if the tap cannot yet prove all that it knows.
+func revives(self *node.Self, proved, said wire.Progress) bool {
+	return self.Progress() == nil && slices.ContainsFunc(self.Accord().Retirements(), func(r wire.Retirement) bool {
+		return r.Admitted(proved) && !r.Admitted(said)
 	})
 }
 

@@ -33,6 +33,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A withdrawal excused the follow-ups of level 1, and the checkers got the blame](withdrawal-excuses-too-much.md)
 - [A restored site forgets a withdrawal that a replaced key signed](restored-site-forgets-a-withdrawal.md)
 - [Replaced keys could stop the replicas for good](replaced-keys-stop-the-replicas.md)
+- [A gateway or a vault that restarted could work with a retired key for a second](lagging-proof-revives-a-retired-key.md)
 - [Gateways and vaults went on working for a withdrawn tap key](site-never-hears-of-a-withdrawal.md)
 - [A refilled replica gave samples to a withdrawn checker](refilled-replica-serves-a-withdrawn-checker.md)
 - [Dead keys could still withdraw a tap, reply and give opinions](dead-keys-sign-passed-on-statements.md)

@@ -143,6 +143,24 @@ func TestATapsWordEndsNoRetirementEarly(t *testing.T) {
 	})
 }
 
+// A tap that has just started on an empty disk knows the status before it can prove it.
+func TestAProofThatLagsBringsNoRetiredKeyBack(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--gateways=2", "--vaults=3", "--samples=2", "--epoch=2s", "--policy=probe=1000h")
+		c.WaitSealed(c.Amend(c.Retire("gateway-0")))
+		unproved := c.Progress().Message()
+		unproved.Reminder = canon.Encode(new(wire.Reminder).Code)
+		c.interceptCalls("tap-0", func(method string) any { return map[string]any{"Status": unproved}[method] })
+		c.Wipe("vault-1")
+		c.Restart("vault-1")
+		bubble.Eventually(t, "the amendment", func() bool { return c.Self("vault-1") != nil && c.Self("vault-1").Accord().AmendmentCount() > 0 })
+		if bubble.Within(time.Second, func() bool { return c.Self("vault-1").Admits("gateway-0") }) {
+			t.Error("the vault works with the retired gateway")
+		}
+	})
+}
+
 func TestATapsWordMakesNoVaultForgetASample(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
