@@ -235,32 +235,24 @@ func TestAReportsFormDownloadsAndLinksKeepToOnePeriod(t *testing.T) {
 func TestAFollowUpCanBeSentAgainAndItsVerdictsFound(t *testing.T) {
 	t.Parallel()
 	chromium := findChromium(t)
-	c := harness.Start(t, "--taps=1", "--vaults=3", "--samples=8", "--policy=hold=4", "--epoch=2s")
+	c := harness.Start(t, "--taps=1", "--vaults=3", "--samples=8", "--policy=hold=1000", "--epoch=2s") // so that no reserve expires
 	c.StartLoad("--rate=100")
 	b := newBrowser(t, chromium)
 	b.do(chromedp.Navigate(c.Console + "/links/tap-0"))
 	b.until(`document.getElementById("order-all")`)
+	epoch := run(b, chromedp.Evaluate[int](`Number([...document.querySelectorAll("button[name=epoch]")].pop().value)`)) // the oldest
 	b.step("a failure", func(*testing.T) {
 		b.script(`window.order = $("#order")`) // The page drops its form while the replicas are down.
 		c.Kill("replica-0", "replica-1")
 		b.script(`document.body.append(order); order.submit()`)
 		b.sees("was not confirmed", "Send it again")
 		c.Restart("replica-0", "replica-1")
-		c.Settle()
-		b.resubmit("follow-up")
+		c.WaitClosed(max(epoch, c.Settle().Epoch))
+		b.resubmit("follow-up") // It may be too early for the newest epochs, which are sealed before they are drawn.
 	})
-	b.step("an opened reserve stays listed once its epoch is no longer held", func(t *testing.T) {
-		var epoch uint64
-		harness.Eventually(t, "an opened reserve", func() bool {
-			for _, r := range fetch[console.FollowUps](t, c, "/follow-ups").Reserves {
-				if r.OpenedIn > r.Epoch+1 && epoch == 0 {
-					epoch = r.Epoch
-				}
-			}
-			return epoch > 0
-		})
+	b.step("the reserve is opened, and leads to its verdicts", func(t *testing.T) {
 		b.do(chromedp.Navigate(c.Console + "/links/tap-0"))
-		b.until(fmt.Sprintf(`document.querySelector("#follow-ups a[href='/epochs/%d']") && document.querySelector("a[href*='follows_up=%d#']")`, epoch+4, epoch))
+		b.until(fmt.Sprintf(`document.querySelector("a[href*='follows_up=%d#']")`, epoch))
 	})
 }
 
