@@ -191,10 +191,16 @@ func (c *Cluster) replaceDisk(h *host, files *disktest.Disk, caches map[string][
 	}
 }
 
-// FillDisk leaves no free space on nodes' disks, until MendDisk.
+// FillDisk leaves no free space on nodes' disks, until MendDisk, or until they remove files.
 func (c *Cluster) FillDisk(who ...string) {
 	c.t.Helper()
 	c.each("fill the disk of", who, func(h *host) { h.Drive.SetFree(0) })
+}
+
+// KeepDiskFull is like FillDisk, but removing files frees nothing.
+func (c *Cluster) KeepDiskFull(who ...string) {
+	c.t.Helper()
+	c.each("keep full the disk of", who, func(h *host) { h.Drive.KeepFull() })
 }
 
 // HangDisk makes every sync on nodes' disks wait until MendDisk. Reads and writes go on, as they do through a page cache.
@@ -212,7 +218,7 @@ func (c *Cluster) SlowDisk(each time.Duration, who ...string) {
 	c.each("slow the disk of", who, func(h *host) { h.SetSyncTime(each) })
 }
 
-// MendDisk undoes FillDisk, HangDisk and SlowDisk.
+// MendDisk undoes FillDisk, KeepDiskFull, HangDisk and SlowDisk.
 func (c *Cluster) MendDisk(who ...string) {
 	c.t.Helper()
 	c.each("mend the disk of", who, func(h *host) {

@@ -91,7 +91,7 @@ func TestADeadGatewayIsExcusedUpToTheEnginesShare(t *testing.T) {
 // The operator can bring this about, as it can an outage of every tap. It costs the same: all service, and the gap budget.
 func TestASiteThatCannotServeAtAllIsChargedForTheOutageAndNotForTraining(t *testing.T) {
 	for name, fault := range map[string]func(*bubble.Cluster) (mend func()){
-		"full disks":    func(c *bubble.Cluster) func() { c.FillDisk("vault"); return func() { c.MendDisk("vault") } },
+		"full disks":    func(c *bubble.Cluster) func() { c.KeepDiskFull("vault"); return func() { c.MendDisk("vault") } },
 		"dead gateways": func(c *bubble.Cluster) func() { c.Kill("gateway"); return func() { c.Restart("gateway") } },
 	} {
 		onFakeClock(t, name, func(t *testing.T) {

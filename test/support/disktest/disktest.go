@@ -40,6 +40,7 @@ type Disk struct {
 	mu              sync.Mutex
 	cached, durable map[string]*file // the folder as it reads, and as it would be after a power loss
 	capacity        uint64
+	keptFull        bool
 
 	changesLeft int  // how many more changes succeed before all fail; negative for no limit
 	stored      bool // the next change that fails takes effect anyway
@@ -81,7 +82,22 @@ func (d *Disk) FailReads(part string, err error) {
 func (d *Disk) SetFree(n uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.capacity = d.used() + n
+	d.capacity, d.keptFull = d.used()+n, false
+}
+
+// KeepFull leaves no space free, even once files are removed, until SetFree. It stands for another program that takes all it can.
+func (d *Disk) KeepFull() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.keptFull = true
+}
+
+// limit returns how many bytes the files may take. The caller holds mu.
+func (d *Disk) limit() uint64 {
+	if d.keptFull {
+		return d.used()
+	}
+	return d.capacity
 }
 
 func (d *Disk) used() (n uint64) {
@@ -246,7 +262,7 @@ func (d *Disk) apply(f *file, change ...write) error {
 		return nil
 	}
 	last := change[len(change)-1]
-	if growth := last.offset + int64(len(last.data)) - f.cached.size; growth > 0 && d.used()+uint64(growth) > d.capacity {
+	if growth := last.offset + int64(len(last.data)) - f.cached.size; growth > 0 && d.used()+uint64(growth) > d.limit() {
 		return syscall.ENOSPC
 	}
 	for _, w := range change {
@@ -330,14 +346,14 @@ func (d *Disk) List() ([]string, error) {
 func (d *Disk) Space() (free, total uint64, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.capacity - d.used(), d.capacity, nil
+	return d.limit() - d.used(), d.capacity, nil
 }
 
 // Reserve shrinks the disk until the result is closed.
 func (d *Disk) Reserve(size int64) (io.Closer, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.used()+uint64(size) > d.capacity {
+	if d.used()+uint64(size) > d.limit() {
 		return nil, syscall.ENOSPC
 	}
 	d.capacity -= uint64(size)
