@@ -58,11 +58,12 @@ type member struct {
 	removed   bool
 
 	// Only watch writes these, except that spotCheck may take the server out of service.
-	inService atomic.Pointer[target] // nil while it is out of service; see setService
-	excused   atomic.Bool            // it is in service, or clients may be the cause that it is not
-	differs   atomic.Bool            // it answers, but not as the profile says
-	served    atomic.Bool            // it has ever been in service
-	status    status                 // at the last poll; only watch reads it
+	inService atomic.Pointer[target]  // nil while it is out of service; see setService
+	excused   atomic.Bool             // it is in service, or clients may be the cause that it is not
+	differs   atomic.Bool             // it answers, but not as the profile says
+	served    atomic.Bool             // it has ever been in service
+	sharing   atomic.Pointer[sharing] // trySharing writes this one
+	status    status                  // at the last poll; only watch reads it
 
 	woken     chan struct{} // makes watch poll at once
 	mu        sync.Mutex
@@ -223,6 +224,9 @@ func (p *Pool) poll(ctx context.Context, m *member, works func()) error {
 	}
 	if !unchanged {
 		p.setService(m, t)
+		if st.shares {
+			go p.trySharing(ctx, m, t)
+		}
 	}
 	return nil
 }

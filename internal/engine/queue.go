@@ -26,6 +26,7 @@ type queue struct {
 	silentFrom, silentTo time.Time // the span of the polls in a row that it has left unanswered
 	pulse                pulse
 	line                 line
+	shared               sharer
 	loop                 *Loop // which reads its streams
 }
 

@@ -12,42 +12,53 @@ import (
 //
 // Another server of the same profile answers from the start, and the gateway emits only what is new. The tap sees one
 // exchange with a pause in it. So nothing is drawn or credited twice, and the operator gets no choice that it lacked.
+// The same happens on the same server, if a shared connection breaks: see sharing.go.
 
-// A splice joins what two servers give into one answer.
+// A splice joins what several requests give into one answer.
 type splice struct {
 	emit func(*link.Piece)
 
 	output bool       // something has been emitted
-	given  link.Piece // that; once the first server is lost, what the second has yet to give again
-	next   link.Piece // what the second has given beyond that, and is not yet emitted
+	given  link.Piece // that
+	behind bool       // the latest request is not the one that gave it all
+	owed   link.Piece // what that request has yet to give again
+	next   link.Piece // what it has given beyond that, and is not yet emitted
 
 	dropped bool // the first server has lost the answer, though it may still be in service
 	resumed bool // it has been given up
-	differs bool // the second server's answer has another start
+	differs bool // the latest request's answer has another start
+}
+
+// rewind prepares for a request that gives the answer from its start.
+func (s *splice) rewind() {
+	s.behind, s.owed, s.next, s.differs = s.output, s.given, link.Piece{}, false
 }
 
 // add takes a server's next piece, and reports whether more is wanted.
 func (s *splice) add(p *link.Piece) bool {
-	if !s.resumed || !s.output {
-		if !s.resumed && p.Finish == wire.Open {
-			s.given.Extend(p)
-		}
-		s.output = true
-		s.emit(p)
+	if !s.behind {
+		s.pass(p)
 		return true
 	}
 	rest := *p
 	rest.Profile = wire.Hash{}
-	same := cutCommon(&s.given.Text, &rest.Text) && cutCommon(&s.given.Metadata, &rest.Metadata)
-	behind := len(s.given.Text)+len(s.given.Metadata) > 0
-	s.differs = s.differs || !same || behind && p.Finish != wire.Open
+	same := cutCommon(&s.owed.Text, &rest.Text) && cutCommon(&s.owed.Metadata, &rest.Metadata)
+	owes := len(s.owed.Text)+len(s.owed.Metadata) > 0
+	s.differs = s.differs || !same || owes && p.Finish != wire.Open
 	s.next.Extend(&rest)
-	if !s.differs && !behind && s.next.Size() > 0 {
-		s.next.Exchange = p.Exchange
-		s.emit(&s.next)
-		s.next = link.Piece{Text: s.next.Text[:0], Metadata: s.next.Metadata[:0]}
+	if !s.differs && !owes && s.next.Size() > 0 {
+		s.next.Exchange, s.behind = p.Exchange, false
+		s.pass(&s.next)
 	}
 	return !s.differs
+}
+
+func (s *splice) pass(p *link.Piece) {
+	if p.Finish == wire.Open {
+		s.given.Extend(p)
+	}
+	s.output = true
+	s.emit(p)
 }
 
 // cutCommon cuts the length of the shorter from the start of both, and reports whether they began alike.

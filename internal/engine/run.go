@@ -91,12 +91,21 @@ func (l *runLog) only() string {
 
 // send is [Server.send], but returns only a response from such a server as was checked, or a proxy's error.
 func (t *target) send(ctx context.Context, method, path string, h http.Header, body []byte) (*http.Response, error) {
-	if t.run != "" {
-		pinned := http.Header{runHeader: {t.run}}
-		maps.Copy(pinned, h)
-		h = pinned
+	return t.ofItsRun(t.Server.send(ctx, method, path, t.pinned(h), body))
+}
+
+// pinned returns a request's headers with the run that must answer, if there is one.
+func (t *target) pinned(h http.Header) http.Header {
+	if t.run == "" {
+		return h
 	}
-	response, err := t.Server.send(ctx, method, path, h, body)
+	pinned := http.Header{runHeader: {t.run}}
+	maps.Copy(pinned, h)
+	return pinned
+}
+
+// ofItsRun returns a response, unless another server than was checked has given it.
+func (t *target) ofItsRun(response *http.Response, err error) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}

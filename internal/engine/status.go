@@ -13,6 +13,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/engine/streams"
 )
 
 // This file compares what a server says about itself with a profile. Known answers are a few short requests, so they miss a
@@ -26,6 +27,7 @@ type status struct {
 
 	routed   bool      // the rest is what a router's worker says; see smg.go
 	run      string    // see run.go
+	shares   bool      // that run offers a shared connection; see sharing.go
 	loaded   string    // the model's checksum, if each response has it; see readRun
 	checksum string    // the same, even if only a router's worker gives it
 	size     uint64    // of the weights; only llama.cpp gives it
@@ -53,7 +55,7 @@ func (s *Server) status(ctx context.Context, name string) (status, error) {
 		return status{}, err
 	}
 	behind, err := worker.ownStatus(ctx, st.modelID)
-	behind.modelID, behind.routed, behind.run, behind.loaded = st.modelID, true, "", ""
+	behind.modelID, behind.routed, behind.run, behind.loaded, behind.shares = st.modelID, true, "", "", false
 	return behind, err
 }
 
@@ -71,6 +73,7 @@ type listedModel struct {
 	Weights wire.Hash `json:"tapseal_weights"`
 
 	loaded string // see status
+	shares bool
 }
 
 // list returns the server's models, of which there is at least one.
@@ -97,6 +100,9 @@ func (s *Server) list(ctx context.Context) ([]listedModel, error) {
 		for i, checksum := range checksums {
 			list.Data[i].loaded = checksum
 		}
+	}
+	for i := range list.Data {
+		list.Data[i].shares = header.Get(streams.Offer) == "1"
 	}
 	return list.Data, nil
 }
@@ -141,7 +147,7 @@ func (s *Server) ownStatus(ctx context.Context, name string) (status, error) {
 	}
 	st := status{engine: engineOwnedBy(m.OwnedBy), modelID: m.ID, context: max(m.MaxModelLen, m.Meta.Context)}
 	st.weights, st.parent, st.run, st.loaded, st.size = m.Weights, m.Parent, s.runs.only(), m.loaded, m.Meta.Size
-	st.checksum = m.loaded
+	st.checksum, st.shares = m.loaded, m.shares && st.run != ""
 	st.routed = st.context == 0 && slices.Contains(smgOwners, m.OwnedBy)
 	for _, other := range list {
 		if other.ID == m.Parent {

@@ -137,6 +137,9 @@ func (s *stream) end(err error) { s.ended, s.err = true, err }
 
 // event takes one event's data.
 func (s *stream) event(data []byte, w *pass) error {
+	if s.a.via != nil && w.decoder.decodeCompact(data) {
+		return s.add(&w.decoder.chunk, w)
+	}
 	c := w.decoder.decode(data)
 	if c == nil {
 		return errors.New("the engine's stream is cut off or malformed") // the decoder's error could quote the text

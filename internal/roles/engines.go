@@ -43,6 +43,7 @@ func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn inferen
 		func() float64 { _, out := r.Count(); return float64(out) })
 	self.Gauge("gateway_engines_differing", "Those of them that answer, but with other weights or settings than any profile's.",
 		func() float64 { return float64(r.Differing()) })
+	self.Gauge("gateway_engines_sharing", "Servers that are sending their streams on one connection, as the plugin for vLLM can.", r.Sharing)
 	self.Counter("gateway_resumed_total", "Answers that a second server finished, when the first had died.", r.Resumed)
 	self.Metrics.Include(r.WriteMetrics)
 	return r, nil

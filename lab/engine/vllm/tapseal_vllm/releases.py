@@ -4,6 +4,7 @@ import vllm
 
 OLDEST, NEWEST = (0, 32), (0, 36)
 ARITHMETIC = "0.32.0"  # another may vary in places that the self-test does not reach
+CHAT_LOOPS = ("0.32.0",)  # whose loop over a chat's tokens compact.py has been tested with; others send stock events
 
 
 def series() -> tuple[int, int]:
@@ -20,3 +21,7 @@ def check_portable() -> None:
 def check_arithmetic() -> None:
     if vllm.__version__.partition("+")[0] != ARITHMETIC:
         raise ImportError(f"tapseal_vllm does not know vLLM {vllm.__version__} on processors; install {ARITHMETIC}")
+
+
+def knows_chat_loop() -> bool:
+    return vllm.__version__.partition("+")[0] in CHAT_LOOPS
