@@ -24,7 +24,7 @@ type Answer struct {
 
 // Whole reports whether the answer came to its proper end.
 func (a Answer) Whole() bool {
-	streamed := bytes.HasPrefix(bytes.ReplaceAll(a.Response, []byte(": keep-alive\n\n"), nil), []byte("data: "))
+	streamed := bytes.HasPrefix(a.Response, []byte(": keep-alive\n\n")) || bytes.HasPrefix(a.Response, []byte("data: "))
 	return a.Status == http.StatusOK && (!streamed || bytes.HasSuffix(a.Response, []byte("data: [DONE]\n\n")))
 }
 
