@@ -591,6 +591,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The page of a missed reveal also listed challenges that accuse nobody](missed-reveal-lists-unreplayed.md)
 - [An earlier release's erasure left its follow-ups, unsaid](old-erasure-leaves-follow-ups.md)
 - [One unreadable bundle stopped all automatic follow-ups](one-bundle-stops-all-follow-ups.md)
+- [A reserve that expired during an order stopped the others](expiring-reserve-stops-the-order.md)
 - [One liar could show two verdicts of a challenge that a checker had given up](one-liar-shows-two-verdicts.md)
 - [The chunk that opens a choice counted tokens that were yet to come](opening-chunk-counts-a-token.md)
 - [A challenge whose opening is gone from every replica and from its tap never ends](opening-gone-from-every-replica.md)

@@ -194,8 +194,11 @@ func (d *Desk) order(ctx context.Context, l *Listing, reserves []*Reserve) (refu
 			continue
 		}
 		seal, draw, err := d.client.Drawn(ctx, r.Epoch)
-		if errors.Is(err, quorum.ErrNotYet) {
-			refusals = fmt.Errorf("epoch %d is not drawn yet, so its reserves are not fixed: order it once it is", r.Epoch)
+		if errors.Is(err, quorum.ErrNotYet) && d.hasExpired(ctx, r.Epoch) {
+			refusals = errors.Join(refusals, fmt.Errorf("epoch %d is no longer held", r.Epoch))
+			continue
+		} else if errors.Is(err, quorum.ErrNotYet) {
+			refusals = errors.Join(refusals, fmt.Errorf("epoch %d is not drawn yet, so its reserves are not fixed: order it once it is", r.Epoch))
 			break // Nor is any later one.
 		} else if err != nil {
 			return nil, fmt.Errorf("epoch %d: %w", r.Epoch, err)
@@ -223,6 +226,12 @@ func (d *Desk) order(ctx context.Context, l *Listing, reserves []*Reserve) (refu
 		}
 	}
 	return refusals, err
+}
+
+// hasExpired reports whether an epoch is known to be held no longer. The replicas may then give its seal without its draw.
+func (d *Desk) hasExpired(ctx context.Context, epoch uint64) bool {
+	sealed, err := d.client.LastSealed(ctx)
+	return err == nil && epoch <= d.client.Self.Accord().Unheld(sealed)
 }
 
 // book returns those of some orders that have a place in the open epoch's quota.
