@@ -146,7 +146,7 @@ func (s *socket) Read(b []byte) (int, error) {
 		return 0, ErrWouldBlock
 	}
 	n, err := 0, net.ErrClosed
-	s.conn.Control(func(fd int) { n, err = unix.Read(fd, b) })
+	s.conn.Control(func(fd int) { n, _, err = unix.Recvfrom(fd, b, 0) }) // Read would first go through the layer of files.
 	switch {
 	case err == unix.EAGAIN:
 		return 0, ErrWouldBlock

@@ -34,13 +34,20 @@ func newFeed(ctx context.Context, close func()) *feed {
 	return &feed{changed: make(chan struct{}, 1), ctx: ctx, close: close}
 }
 
+// take implements [sink]. A feed that wants no more is closed by its exchange.
 func (f *feed) take(data []byte, w *pass) (more bool) {
+	w.deliver(f, data)
+	return true
+}
+
+// put is for [pass.flush].
+func (f *feed) put(data []byte, w *pass) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if s := f.stream; s != nil {
 		data = s.take(data, w, true)
 		if len(data) == 0 && !s.ended {
-			return true
+			return
 		}
 		f.stream = nil
 	}
@@ -50,7 +57,6 @@ func (f *feed) take(data []byte, w *pass) (more bool) {
 		f.unread.Write(data)
 	}
 	sleep.Wake(f.changed)
-	return f.err == nil
 }
 
 func (f *feed) end(err error) {

@@ -37,46 +37,38 @@ type Loop struct {
 	rested  time.Time // when the goroutine may make the next
 }
 
-// A pass is one thread's working memory while it reads. It serves many streams, and so stays in the caches.
-type pass struct {
-	now     time.Time // when it began
-	decoder eventDecoder
-	buffer  [32 << 10]byte
-}
-
-var passes = sync.Pool{New: func() any { return new(pass) }}
-
 // Read passes on all that has arrived, and never waits for more. A gateway calls it as the first step of each round, so that
 // no token misses a frame by the loop's rest. It is safe for concurrent use.
-func (l *Loop) Read() {
+func (l *Loop) Read() { l.read() }
+
+// read makes a pass, and reports whether that has earned the longest rest.
+func (l *Loop) read() (busy bool) {
 	l.passing.Lock()
 	defer l.passing.Unlock()
 	l.mu.Lock()
 	poller := l.poller
 	l.mu.Unlock()
 	if poller == nil || !poller.Poll() {
-		return
+		return false
 	}
 	began := time.Now()
 	threads.InParts(len(l.ready), connsInPart, func(from, to int) {
-		w := passes.Get().(*pass)
-		defer passes.Put(w)
-		w.now = began
-		for _, c := range l.ready[from:to] {
-			c.turn(w)
-		}
+		giveTurns(l.ready[from:to], began)
 	})
 	clear(l.ready)
-	l.ready, l.rested = l.ready[:0], began.Add(min(restFactor*time.Since(began), longestRest))
+	rest := min(restFactor*time.Since(began), longestRest)
+	l.ready, l.rested = l.ready[:0], began.Add(rest)
+	return rest == longestRest
 }
 
 // run reads whatever nobody else has, until the poller is closed.
 func (l *Loop) run(poller nonblock.Poller) {
 	for poller.Wait() {
-		for rest := l.rest(); rest > 0; rest = l.rest() {
-			sleep.Precisely(rest)
+		for busy := true; busy; busy = l.read() { // More is sure to come during the rest, so to wait for it would only cost a wake-up.
+			for rest := l.rest(); rest > 0; rest = l.rest() {
+				sleep.Precisely(rest)
+			}
 		}
-		l.Read()
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -57,9 +58,11 @@ func FuzzALoopGivesTheSamePiecesHoweverTheBytesAreCut(f *testing.F) {
 				for part := range slices.Chunk(body, int(size)+1) {
 					synctest.Wait() // until the stream is lent, if it is to be
 					w.now = time.Now()
-					fed.take(w.buffer[:copy(w.buffer[:], part)], w)
-					fed.take(part[min(len(part), len(w.buffer)):], w)
-					clear(w.buffer[:min(len(part), len(w.buffer))])
+					part = slices.Clone(part)
+					w.deliver(fed, part[:len(part)/2])
+					w.deliver(fed, part[len(part)/2:])
+					w.flush()
+					clear(part)
 				}
 				fed.end(io.EOF)
 			}()
@@ -194,4 +197,23 @@ func TestAFloodOnOneConnectionHoldsUpNoOther(t *testing.T) {
 			t.Errorf("%d bytes of the flood were read", flood.taken)
 		}
 	})
+}
+
+func TestAnEventThatTheWatchdogWasNotToldOfStillCounts(t *testing.T) {
+	const soon = DefaultTimeout / grainsInTimeout / 2
+	for pause, want := range map[time.Duration]bool{DefaultTimeout - soon/2: true, DefaultTimeout + 2*soon: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := completing(t, func(w http.ResponseWriter, r *http.Request, _ bool) {
+				for _, wait := range []time.Duration{soon, pause} {
+					io.WriteString(w, hello)
+					w.(http.Flusher).Flush()
+					sleep.For(r.Context(), wait)
+				}
+				io.WriteString(w, ending("stop", 2))
+			})
+			if got := serveOn(t, newPool(t, declared(VLLM), 0, s), exchange(true), nil).Finish; got.Complete() != want {
+				t.Errorf("after a pause of %v, got %v", pause, got)
+			}
+		})
+	}
 }

@@ -77,6 +77,7 @@ type watchdog struct {
 
 	ofClient bool // it is not a replay or a check
 	siblings *siblings
+	grain    *grain                // guarded by the queue's lock
 	feel     func(context.Context) // see [pulse]; nil if the engine has none. Guarded by the queue's lock.
 }
 
@@ -140,6 +141,9 @@ func (w *watchdog) expired() bool {
 	if w.feel != nil && q.pulse.missedFor(w.timeout, w.feel) >= longestStep*w.allowed {
 		return true
 	}
+	if w.grain != nil && atomic.SwapUint32(&w.grain.untold, 0) == 1 {
+		w.due = w.due.Add(w.timeout / grainsInTimeout)
+	}
 	left := time.Until(w.due)
 	if _, waits := q.waiting[w]; waits {
 		if w.siblings != nil && w.siblings.lastEvent.Load() != nil {
@@ -172,6 +176,36 @@ func (w *watchdog) heldUp() time.Duration {
 	}
 	each := min(cmp.Or(4*q.slowest, w.timeout), w.timeout) // A longer prompt takes longer for each byte.
 	return min(each*time.Duration(units), maxReadTimeouts*w.timeout)
+}
+
+const grainsInTimeout = 128
+
+// A grain lets a stream keep most of its events from its watchdog, whose state is cold, and behind a lock. The zero value keeps none.
+type grain struct {
+	length time.Duration
+	told   time.Time
+	untold uint32 // 1 if an event has come since then, within length; atomic, though an answer may be copied before its request
+}
+
+// due takes in an event, and reports whether to call progress for it.
+func (g *grain) due(now time.Time) bool {
+	if g.length == 0 || now.Sub(g.told) >= g.length {
+		g.told = now
+		atomic.StoreUint32(&g.untold, 0)
+		return true
+	} else if atomic.LoadUint32(&g.untold) == 0 {
+		atomic.StoreUint32(&g.untold, 1)
+	}
+	return false
+}
+
+// allowGrain lets a client's stream use a grain.
+func (w *watchdog) allowGrain(g *grain) {
+	w.queue.mu.Lock()
+	defer w.queue.mu.Unlock()
+	if w.ofClient {
+		w.grain, g.length, g.told = g, w.timeout/grainsInTimeout, time.Time{}
+	}
 }
 
 // progress notes an event of the request's stream.
@@ -211,7 +245,7 @@ func (w *watchdog) leave() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	w.timer.Stop()
-	w.due, w.feel = time.Time{}, nil
+	w.due, w.feel, w.grain = time.Time{}, nil, nil
 	delete(q.waiting, w)
 	delete(q.extended, w)
 }

@@ -235,13 +235,15 @@ func (c *sharedConn) take(data []byte, w *pass) (more bool) {
 			c.retire()
 		case s.feed == nil: // It has been cancelled.
 		case f.Kind == streams.Data:
-			s.feed.take(f.Data, w) // If it wants no more, its exchange cancels it.
+			w.deliver(s.feed, f.Data)
 		case f.Kind == streams.Head:
 			s.begin(bytes.Clone(f.Data))
 		default:
+			w.flush()
 			s.end(io.EOF)
 		}
 	}
+	w.flush()
 	if err != nil {
 		c.end(err)
 	}

@@ -30,7 +30,7 @@ type stream struct {
 	err      error // with which it has ended
 }
 
-// readStream feeds a stream of server-sent events to an answer. It calls progress for each event,
+// readStream feeds a stream of server-sent events to an answer. It calls progress for each event, as far as the answer's [grain] asks,
 // and not for the comments that a server goes on sending even when its model has hung.
 func readStream(body io.Reader, d *dialect, a *answer, progress func()) error {
 	if a.readWhole != nil {
@@ -151,7 +151,9 @@ func (s *stream) event(data []byte, w *pass) error {
 
 // add takes an event that is no error.
 func (s *stream) add(c *chunk, w *pass) error {
-	s.progress()
+	if s.a.grain.due(w.now) {
+		s.progress()
+	}
 	for i := range c.Choices {
 		c.Choices[i].Logprobs.unify()
 	}
