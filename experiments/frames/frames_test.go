@@ -20,7 +20,7 @@ const (
 	send   = "internal/operator/gateway/send.go"
 )
 
-var neverBehind = change{rounds, "2*queue/3, 2*longRound", "2*queue/3, longRound"}
+var neverBehind = change{rounds, "max(2, crowding)", "max(1, crowding)"}
 
 var designs = map[string][]change{
 	// Rounds by the clock, of one length however many links there are.

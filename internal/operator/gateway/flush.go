@@ -16,12 +16,12 @@ import (
 // one message, however many links there are.
 
 const (
-	// To flush a frame is to stop adding pieces to it, and pass it to the vaults. A frame with fewer than smallFrame
-	// pieces, none of which begins or ends an answer, waits up to smallFrameDelay for more. Without this, a quiet
-	// link at a real model's pace would make frames of a few tokens each, and their overhead would take more space in
-	// the vaults than the text does.
-	smallFrame      = 96
-	smallFrameDelay = 10 * time.Millisecond
+	// To flush a frame is to stop adding pieces to it, and pass it to the vaults. A frame is due at once if one of its pieces
+	// begins or ends an answer, or if it has manyPieces. Otherwise it waits up to gatherDelay for more. That saves messages,
+	// and leaves the next first token free to go at once. And on a quiet link at a real model's pace, frames of a few tokens
+	// would take more space in the vaults for their overhead than for their text.
+	manyPieces  = maxPieces / 2
+	gatherDelay = 10 * time.Millisecond
 
 	// maxRetaining is how many frames of a connection may wait for the vaults at once. The frames of one flush count
 	// as one. While that many are waiting, the next frame keeps growing.
@@ -41,18 +41,21 @@ const (
 	loneFlush   = 512 << 10
 	pieceWeight = 128
 
+	// A frame of more than earlyFrame bytes goes to the tap before it is confirmed. That costs both ends a wake-up, and the
+	// tap a copy of each answer's state. It saves the time in which the tap hashes the frame.
+	earlyFrame = 2 * largeFlush
+
 	// renewalRetry is the time between the steps of a renewal (see [retention.Writer.Renew]).
 	renewalRetry = 250 * time.Millisecond
 )
 
-// A flusher is a connection's state between flushes. It belongs to the gateway's loop, except while aside is set.
+// A flusher is a connection's state between flushes. It belongs to the gateway's loop, which only reads it while aside is set.
 type flusher struct {
 	aside atomic.Bool // a goroutine of its own is flushing the connection
 
 	frames       uint64 // the number of the latest
-	flushed      time.Time
-	notBefore    time.Time
-	length       roundLength
+	pace         pace
+	length       time.Duration // of its latest rest, but for a release schedule
 	tapQueue     time.Duration // a moving average of what its tap has said
 	triedRenewal time.Time
 
@@ -67,74 +70,85 @@ type flusher struct {
 // flushRounds flushes the connections until ctx ends.
 func (g *gateway) flushRounds(ctx context.Context) {
 	var due []*conn
-	small := time.NewTimer(smallFrameDelay)
-	defer small.Stop()
+	gathered := time.NewTimer(gatherDelay)
+	defer gathered.Stop()
 	for waiting := false; ctx.Err() == nil; {
 		if !waiting {
 			select {
 			case <-g.framesDue:
-			case <-small.C:
+			case <-gathered.C:
 			case <-ctx.Done():
 			}
 		}
 		r := g.awaitRound(waiting)
 		g.engines.read()
-		var smallDue time.Time
-		due, waiting, smallDue = g.findDue(due[:0], &r)
-		g.flush(due, r)
-		clear(due)
-		if waiting || smallDue.IsZero() {
-			small.Stop()
+		var later time.Time
+		due, waiting, later = g.findDue(due[:0], r)
+		r.frames = len(due)
+		if r.frames > 0 {
+			waiting = g.pay(due, r) || waiting
+			g.flush(due, r)
+			clear(due)
+		}
+		if waiting || later.IsZero() {
+			gathered.Stop()
 		} else {
-			small.Reset(time.Until(smallDue))
+			gathered.Reset(time.Until(later))
 		}
 	}
 }
 
 // findDue appends the connections to flush now. again says that the loop must look at the next round too, whatever
-// happens. Otherwise smallDue is when it must, or zero.
-func (g *gateway) findDue(due []*conn, r *round) (_ []*conn, again bool, smallDue time.Time) {
+// happens. Otherwise later is when it must, or zero.
+func (g *gateway) findDue(due []*conn, r round) (_ []*conn, again bool, later time.Time) {
 	select {
 	case <-g.framesDue: // This is the look that it asks for.
 	default:
 	}
-	busy := 0
 	for key := range g.conns.Range {
 		c := key.(*conn)
 		f := &c.flusher
-		if f.aside.Load() {
-			again, busy = true, busy+1
-			continue
-		}
 		at, wanted := c.dueAt(r)
 		switch {
 		case !wanted:
 		case at.After(r.start):
-			if smallDue.IsZero() || at.Before(smallDue) {
-				smallDue = at
+			if later.IsZero() || at.Before(later) {
+				later = at
 			}
-		case r.start.Before(f.notBefore) || c.outbox.full() || c.window.full():
+		case f.aside.Load() || r.start.Before(f.pace.next) || c.outbox.full() || c.window.full():
 			again = true
 		default:
-			due, again, f.flushed = append(due, c), true, r.start
-		}
-		if r.start.Sub(f.flushed) < link.HeartbeatInterval && c.isLink.Load() {
-			busy++
+			due = append(due, c)
+			again = again || c.renew.Load() > 0 // Nothing will ask for its next step.
 		}
 	}
-	g.rounds.busyLinks = busy
-	return due, again || r.length > shortRound && !smallDue.IsZero(), smallDue
+	return due, again, later
+}
+
+// pay sets the rests that follow a round, and reports whether a link must wait for its next flush.
+func (g *gateway) pay(due []*conn, r round) (resting bool) {
+	g.rounds.pay(r.start, r.rest(), shortRound)
+	g.retention.SetLargeRound(r.forLargeRequests())
+	for _, c := range due {
+		f := &c.flusher
+		f.tapQueue = smoothed(f.tapQueue, c.lag.excess(r.start))
+		f.length = r.lengthFor(f.tapQueue)
+		rest := max(f.length, r.least)
+		f.pace.pay(r.start, rest, rest)
+		resting = resting || f.pace.next.After(r.start)
+	}
+	return resting
 }
 
 // dueAt returns when the connection should be flushed, if it has anything for that.
-func (c *conn) dueAt(r *round) (at time.Time, wanted bool) {
+func (c *conn) dueAt(r round) (at time.Time, wanted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.urgent {
 		return r.start, true
 	}
 	if len(c.next) > c.putBack {
-		at, wanted = c.since.Add(smallFrameDelay-(r.length-shortRound)), true // A long round would add too much to the wait.
+		at, wanted = c.since.Add(gatherDelay-max(c.flusher.length-shortRound, 0)), true // A long round would add too much to the wait.
 	}
 	if retry := c.flusher.triedRenewal.Add(renewalRetry); c.renew.Load() > 0 && (!wanted || retry.Before(at)) {
 		return retry, true
@@ -144,16 +158,17 @@ func (c *conn) dueAt(r *round) (at time.Time, wanted bool) {
 
 // flush passes the frames of some connections to the vaults, and then to their own goroutines for the taps.
 func (g *gateway) flush(due []*conn, r round) {
-	if len(due) == 0 {
-		return
-	}
 	sendShards, light := g.retention.Gather(), due[:0]
 	heaviest := largeFlush
 	if len(due) == 1 {
 		heaviest = loneFlush
 	}
 	for _, c := range due {
-		if renews := c.renewalDue(r.start); renews || c.weight() > heaviest {
+		renews := c.renewalDue(r.start)
+		if renews {
+			c.flusher.triedRenewal = r.start
+		}
+		if renews || c.weight() > heaviest {
 			c.flusher.aside.Store(true)
 			go c.flushAside(r, renews, g.retention.Gather())
 		} else {
@@ -207,7 +222,7 @@ func (c *conn) beginFlush(r round) {
 		f.frames, c.window.flushed = f.frames+1, c.window.flushed+uint64(n)
 		f.last, pieces = link.Frame{Number: f.frames, Pieces: pieces[:n]}, pieces[n:]
 		p := pendingFrame{number: f.frames, flushed: r.start, due: due, terms: c.self.Accord().AmendmentCount()}
-		p.early = r.sendsEarly(n, size)
+		p.early = size+pieceWeight*n > earlyFrame
 		p.confirmed = c.writer.BeginFrame(&f.last)
 		p.stored, p.size, p.queued = p.confirmed.Pending(), size, time.Now()
 		f.pending = append(f.pending, p)
@@ -239,12 +254,8 @@ func (c *conn) endFlush(r round) {
 	f := &c.flusher
 	if len(f.last.Pieces) > 0 {
 		c.encodeLast()
-		f.tapQueue = smoothed(f.tapQueue, c.lag.excess(r.start))
-		own := round{length: shortRound, links: r.links}
-		length := max(r.length, f.length.next(r.start, own.lengthFor(f.tapQueue), r.links))
-		f.notBefore = r.next(r.start, max(length, r.least))
-		if r.links > mostLinks && length > longRound {
-			f.pending[len(f.pending)-1].gather = length / 2
+		if r.links > mostLinks && f.length > longRound {
+			f.pending[len(f.pending)-1].gather = f.length / 2
 		}
 	}
 	c.outbox.add(f.pending)
@@ -261,7 +272,6 @@ func (c *conn) renewalDue(now time.Time) bool {
 // frames so far to the tap. It may add a frame.
 func (c *conn) tryRenewal(now time.Time) {
 	f, below, terms := &c.flusher, c.renew.Load(), c.self.Accord().AmendmentCount()
-	f.triedRenewal = now
 	c.writer.Reopen(below, *c.padded.Load())
 	begun, confirmed := c.writer.Renew(below)
 	for number, write := range begun {

@@ -27,108 +27,135 @@ func TestConnectionsFlushTogether(t *testing.T) {
 
 const ms = time.Millisecond
 
-// live has the vaults take so long over each frame for some time, and returns the length of the last round.
-func live(rs *rounds, now *time.Time, wait, span time.Duration) (length time.Duration) {
-	for end := now.Add(span); now.Before(end); *now = now.Add(length) {
-		rs.vaults.note(wait)
-		length = rs.choose(*now).length
+// A site is a gateway's loop and links on a clock of its own. Its links have a frame due when the test says so.
+type site struct {
+	gateway pace
+	links   []pace
+	due     []bool
+	round
+	flushes []time.Time
+}
+
+func newSite(links int) *site {
+	return &site{links: make([]pace, links), due: make([]bool, links), round: round{start: time.Unix(1e9, 0), links: links}}
+}
+
+// run lets time pass, in which one link after another has a frame due.
+func (s *site) run(span, every time.Duration) (frames int, longestWait time.Duration) {
+	since := make([]time.Time, len(s.links))
+	for passed := time.Duration(0); passed < span; passed, s.start = passed+ms/10, s.start.Add(ms/10) {
+		if i := int(passed/every) % len(s.links); passed%every == 0 && !s.due[i] {
+			s.due[i], since[i] = true, s.start
+		}
+		var flushed []int
+		for i := range s.links {
+			if s.due[i] && !s.start.Before(s.gateway.next) && !s.start.Before(s.links[i].next) {
+				flushed = append(flushed, i)
+			}
+		}
+		s.frames = len(flushed)
+		if s.frames > 0 {
+			s.gateway.pay(s.start, s.rest(), shortRound)
+			s.flushes = append(s.flushes, s.start)
+		}
+		for _, i := range flushed {
+			s.links[i].pay(s.start, s.lengthFor(0), s.lengthFor(0))
+			s.due[i], frames, longestWait = false, frames+1, max(longestWait, s.start.Sub(since[i]))
+		}
+	}
+	return frames, longestWait
+}
+
+func TestFramesLeaveAtOnceWhileTheyAreFew(t *testing.T) {
+	for links, every := range map[int]time.Duration{1: 5 * ms, 4: 2 * ms} {
+		s := newSite(links)
+		s.run(time.Second, ms/10)
+		s.run(100*ms, time.Hour)
+		if frames, wait := s.run(time.Second, every); frames != int(time.Second/every) || wait > 0 {
+			t.Errorf("%d links, after a surge: %d frames left, and one waited for %v", links, frames, wait)
+		}
+	}
+}
+
+func TestBusyLinksFlushTogetherAndByTheClock(t *testing.T) {
+	for name, c := range map[string]struct {
+		links       int
+		queue, want time.Duration
+	}{
+		"one link":             {1, 0, shortRound},
+		"one link and a queue": {1, 10 * ms, longRound},
+		"four links":           {4, 0, longRound},
+		"sixteen":              {16, 0, longRound},
+		"four and a queue":     {4, time.Second, 2 * longRound},
+	} {
+		s := newSite(c.links)
+		s.queue, s.start = c.queue, s.start.Add(1300*time.Microsecond)
+		s.run(time.Second, ms/10)
+		s.flushes = nil
+		frames, _ := s.run(2*time.Second, ms/10)
+		if rounds := int(2 * time.Second / c.want); len(s.flushes) != rounds || frames != rounds*c.links {
+			t.Errorf("%s: %d frames left in %d rounds, want %d rounds", name, frames, len(s.flushes), rounds)
+		}
+		if at := s.flushes[0]; time.Duration(at.UnixNano())%c.want != 0 {
+			t.Errorf("%s: a round began at %v", name, at)
+		}
+	}
+}
+
+// live has the vaults take so long over each frame for some time, and returns the last rest of a lone link.
+func live(vaults *congestion, links int, wait, span time.Duration) (length time.Duration) {
+	for ; span > 0; span -= length {
+		vaults.note(wait)
+		length = round{frames: 1, queue: vaults.queue(), links: links}.lengthFor(0)
 	}
 	return length
 }
 
-func TestRoundsAreShortUnlessSomethingIsBehindOrTheTimeCanBeSpared(t *testing.T) {
+func TestRestsAreShortUnlessSomethingIsBehind(t *testing.T) {
 	for name, c := range map[string]struct {
-		links, busy               int
-		quickest, usual, lateness time.Duration
-		want                      time.Duration
+		links                 int
+		quickest, usual, want time.Duration
 	}{
-		"one link":                          {1, 1, ms, ms, 0, shortRound},
-		"many links, of which few are busy": {64, 2, ms, ms, 0, shortRound},
-		"busy links and near vaults":        {8, 4, ms, 2 * ms, 0, longRound},
-		"busy links and distant vaults":     {64, 4, 4 * ms, 7 * ms, 0, shortRound},
-		"very distant vaults":               {64, 4, 40 * ms, 42 * ms, 0, shortRound},
-		"vaults that are behind":            {64, 4, 4 * ms, 12 * ms, 0, longRound},
-		"vaults that are far behind":        {64, 4, 4 * ms, time.Second, 0, 2 * longRound},
-		"a starved host":                    {1, 1, ms, ms, 3 * ms, longRound},
-		"very many links":                   {256, 1, 40 * ms, 40 * ms, 0, longRound},
-		"a queue among very many links":     {256, 1, 40 * ms, 47 * ms, 0, 4 * longRound},
-		"a long one among 128":              {128, 1, 40 * ms, time.Second, 0, 4 * longRound},
-		"a long one among 256":              {256, 1, 40 * ms, time.Second, 0, 16 * longRound},
+		"near vaults":                   {1, ms, ms, shortRound},
+		"distant vaults":                {64, 4 * ms, 7 * ms, shortRound},
+		"very distant vaults":           {64, 40 * ms, 42 * ms, shortRound},
+		"vaults that are behind":        {64, 4 * ms, 14 * ms, longRound},
+		"vaults that are far behind":    {64, 4 * ms, time.Second, 2 * longRound},
+		"a little among 256 links":      {256, 4 * ms, 5 * ms, longRound},
+		"a queue among very many links": {256, 40 * ms, 44 * ms, 4 * longRound},
+		"a long one among 128":          {128, 40 * ms, time.Second, 4 * longRound},
+		"a long one among 256":          {256, 40 * ms, time.Second, 16 * longRound},
 	} {
-		rs, now := rounds{links: c.links, busyLinks: c.busy, lateness: c.lateness}, time.Unix(1e9, 0)
-		before := live(&rs, &now, c.quickest, time.Second)
-		if got := live(&rs, &now, c.usual, 4*time.Second); got != c.want {
-			t.Errorf("%s: rounds last %v, want %v", name, got, c.want)
+		var vaults congestion
+		before := live(&vaults, c.links, c.quickest, time.Second)
+		if got := live(&vaults, c.links, c.usual, 4*time.Second); got != c.want {
+			t.Errorf("%s: rests last %v, want %v", name, got, c.want)
 		}
-		if after := live(&rs, &now, c.quickest, 20*time.Second); after != before {
-			t.Errorf("%s: rounds lasted %v before, and %v afterwards", name, before, after)
-		}
-	}
-}
-
-func TestAHeavyLoadOnSeveralLinksSparesLessTime(t *testing.T) {
-	for wait, want := range map[time.Duration]time.Duration{ms: 6 * ms, 4 * ms: shortRound} {
-		rs, now := rounds{links: 8, busyLinks: 4, textRate: 2 * heavyRate}, time.Unix(1e9, 0)
-		if got := live(&rs, &now, wait, time.Second); got != want {
-			t.Errorf("if the vaults take %v, rounds last %v", wait, got)
+		if after := live(&vaults, c.links, c.quickest, 20*time.Second); after != before {
+			t.Errorf("%s: rests lasted %v before, and %v afterwards", name, before, after)
 		}
 	}
 }
 
-func TestOnlyUnderAHeavyLoadDoesEverySecondGatewayFlushMidway(t *testing.T) {
-	start := time.Unix(3e9, 0) // of a round of any length
-	for name, c := range map[string]struct {
-		odd        bool
-		textRate   float64
-		wait       time.Duration
-		next, then time.Duration
-	}{
-		"the first gateway": {false, 2 * heavyRate, ms, 6 * ms, 12 * ms},
-		"the second":        {true, 2 * heavyRate, ms, 3 * ms, 9 * ms},
-		"a lighter load":    {true, heavyRate / 2, ms, 8 * ms, 16 * ms},
-		"distant vaults":    {true, 2 * heavyRate, 4 * ms, 4 * ms, 8 * ms},
-	} {
-		rs, now := rounds{links: 8, busyLinks: 4, textRate: c.textRate, odd: c.odd}, start
-		live(&rs, &now, c.wait, time.Second)
-		r := rs.choose(now)
-		next := r.next(start, r.length)
-		if then := r.next(next, r.length); next.Sub(start) != c.next || then.Sub(start) != c.then {
-			t.Errorf("%s: it flushes after %v and %v", name, next.Sub(start), then.Sub(start))
-		}
-	}
-}
-
-func TestRoundsGrowSoonButNotForOneStall(t *testing.T) {
-	rs, now := rounds{links: 1}, time.Unix(1e9, 0)
-	live(&rs, &now, 4*ms, time.Second)
-	if got := live(&rs, &now, time.Second, maxRetaining*shortRound); got != shortRound {
+func TestRestsGrowSoonButNotForOneStallAndShrinkSoon(t *testing.T) {
+	var vaults congestion
+	live(&vaults, 1, 4*ms, time.Second)
+	if got := live(&vaults, 1, time.Second, maxRetaining*shortRound); got != shortRound {
 		t.Errorf("after one stall they last %v", got)
 	}
-	if got := live(&rs, &now, 20*ms, 80*ms); got == shortRound {
+	if got := live(&vaults, 1, 20*ms, 100*ms); got == shortRound {
 		t.Error("they are still short")
 	}
-	if got := live(&rs, &now, 4*ms, settling); got == shortRound {
-		t.Error("they are short again at once")
+	live(&vaults, 1, 40*ms, 300*ms)
+	if got := live(&vaults, 1, 4*ms, settling/2); got != shortRound {
+		t.Errorf("after the queue they last %v", got)
 	}
 }
 
-func TestTheLongestRoundsEndSoonAfterTheirQueue(t *testing.T) {
-	for links, want := range map[int]time.Duration{mostLinks: longRound, 2 * mostLinks: 4 * longRound} {
-		rs, now := rounds{links: links}, time.Unix(1e9, 0)
-		live(&rs, &now, 4*ms, time.Second)
-		if got := live(&rs, &now, 40*ms, 300*ms); got <= longRound {
-			t.Fatalf("with %d links and a queue, rounds last %v", links, got)
-		}
-		if got := live(&rs, &now, 4*ms, settling/2); got != want {
-			t.Errorf("with %d links, rounds last %v after the queue, want %v", links, got, want)
-		}
-	}
-}
-
-func TestATapsQueueAndItsReplicasLengthenItsRoundsForASecond(t *testing.T) {
-	for name, m := range map[string]*linkpb.Message{"tap": {BehindUs: 7000, CommitUs: 30_000}, "replicas": {CommitUs: 37_000}} {
+func TestATapsQueueAndItsReplicasLengthenItsRestsForASecond(t *testing.T) {
+	for name, m := range map[string]*linkpb.Message{"tap": {BehindUs: 10_000, CommitUs: 30_000}, "replicas": {CommitUs: 40_000}} {
 		var lag tapLag
-		length := func(at time.Time) time.Duration { return round{length: shortRound}.lengthFor(lag.excess(at)) }
+		length := func(at time.Time) time.Duration { return round{frames: 1}.lengthFor(lag.excess(at)) }
 		lag.note(&linkpb.Message{BehindUs: 2000, CommitUs: 30_000})
 		well := length(time.Now())
 		for range 100 {
@@ -136,7 +163,7 @@ func TestATapsQueueAndItsReplicasLengthenItsRoundsForASecond(t *testing.T) {
 			lag.note(m)
 		}
 		if behind, later := length(time.Now()), length(time.Now().Add(2*settling)); well != shortRound || behind != longRound || later != shortRound {
-			t.Errorf("%s: rounds last %v, then %v, then %v", name, well, behind, later)
+			t.Errorf("%s: rests last %v, then %v, then %v", name, well, behind, later)
 		}
 	}
 }

@@ -14,6 +14,9 @@ type pieceSorter struct {
 	pieces      []link.Piece
 }
 
+// fewPieces are not worth sorting.
+const fewPieces = 96
+
 type sortKey struct {
 	rank     uint16
 	position uint32
@@ -22,7 +25,7 @@ type sortKey struct {
 // sorted returns the same pieces, which are valid until the next call. It leaves a few as they are. Of any others, those that
 // are over 65,535 exchanges older than the newest come first, in no order.
 func (s *pieceSorter) sorted(pieces []link.Piece) []link.Piece {
-	if len(pieces) < smallFrame {
+	if len(pieces) < fewPieces {
 		return pieces
 	}
 	var newest uint64

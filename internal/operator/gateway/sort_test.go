@@ -11,7 +11,7 @@ import (
 func TestSortingKeepsEveryPiece(t *testing.T) {
 	const first = 1 << 40
 	var sorter pieceSorter
-	for _, n := range []int{3000, smallFrame} {
+	for _, n := range []int{3000, fewPieces} {
 		var pieces []link.Piece
 		for _, i := range rand.Perm(n) {
 			pieces = append(pieces, link.Piece{Exchange: first + uint64(i), Text: []byte(strconv.Itoa(i))})
