@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/lineartest"
+	"github.com/tapseal/tapseal/test/support/metrictest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
@@ -31,8 +32,10 @@ var chunked = fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(unstreamed), unstreamed)
 
 func awaitMetric(t *testing.T, registry *monitor.Metrics, name string, want float64) {
 	t.Helper()
-	for limit := time.Now().Add(30 * time.Second); metric(t, registry, name) != want; time.Sleep(time.Millisecond) {
-		if time.Now().After(limit) {
+	for limit := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {
+		if got, registered := metrictest.Value(registry, name); registered && got == want { // The server starts in the background.
+			return
+		} else if time.Now().After(limit) {
 			t.Fatalf("%s is %v, want %v", name, metric(t, registry, name), want)
 		}
 	}
