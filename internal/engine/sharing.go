@@ -78,21 +78,22 @@ type sharing struct {
 // trySharing lets a target's exchanges use a shared connection, once it has compared the two ways. It tries until it can tell.
 func (p *Pool) trySharing(ctx context.Context, m *member, t *target) {
 	log := p.config.Log
-	for m.inService.Load() == t && !slices.Contains(t.model.Accepts, wire.NoChat) {
+	for first := true; m.inService.Load() == t && !slices.Contains(t.model.Accepts, wire.NoChat); first = false {
 		err := t.compareWays(ctx, log)
-		if _, ok := errors.AsType[declined](err); ok {
-			log.Info("an engine's streams cannot share a connection", "url", t.url, "why", err)
-			return
-		} else if err == errWaysDiffer {
-			log.Error("an engine's streams will not share a connection", "url", t.url, "why", err)
-			return
-		} else if err == nil {
+		_, isDeclined := errors.AsType[declined](err)
+		switch {
+		case ctx.Err() != nil:
+		case err == nil:
 			get := func() *sharedConn { return t.queue.shared.get(ctx, t.Server, log) }
 			get()
 			m.sharing.Store(&sharing{t, get})
 			log.Info("an engine's streams share a connection", "url", t.url)
-			return
-		} else if !sleep.For(ctx, lately) {
+		case err == errWaysDiffer:
+			log.Error("an engine's streams will not share a connection", "url", t.url, "why", err)
+		case first || isDeclined:
+			log.Info("an engine's streams cannot share a connection", "url", t.url, "why", err)
+		}
+		if err == nil || err == errWaysDiffer || isDeclined || !sleep.For(ctx, lately) {
 			return
 		}
 	}

@@ -3,6 +3,7 @@
 LD_PRELOAD=DIR/venv/lib/libsleef.so DIR/venv/bin/python lab/engine/vllm/test_plugin.py
 """
 
+import asyncio
 import importlib
 import itertools
 import os
@@ -13,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from argparse import Namespace
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
@@ -31,7 +33,7 @@ os.environ.update(
 )
 
 import tapseal_vllm
-from tapseal_vllm import arithmetic, attention, errors, idle, loop, portable, sampler, selftest, weights
+from tapseal_vllm import arithmetic, attention, errors, idle, loop, portable, sampler, selftest, streams, weights
 from tapseal_vllm.adapters import Adapters as AdapterArithmetic
 
 # isort: split
@@ -227,6 +229,80 @@ class IdleWork(unittest.TestCase):
         idler.tasks["large"] = mock.Mock(__next__=mock.Mock(side_effect=torch.OutOfMemoryError)), result
         idler.work()
         self.assertEqual((result.result(0), idler.tasks), ("", {}))
+
+
+class SharedConnections(unittest.IsolatedAsyncioTestCase):
+    """internal/engine has the tests with a real server and gateway."""
+
+    def connect(self, app: Any) -> None:
+        self.sent: asyncio.Queue[Any] = asyncio.Queue()  # by the gateway
+        self.received: asyncio.Queue[Any] = asyncio.Queue(1)
+        self.stopping = False
+        self.connection = streams.Connection(app, {}, lambda: self.stopping)
+        self.serving = asyncio.create_task(self.connection.serve(self.sent.get, self.received.put))
+
+    def send(self, kind: bytes, number: int, data: bytes = b"") -> None:
+        for byte in streams.FRAME.pack(kind, number, len(data)) + data:
+            self.sent.put_nowait({"body": bytes([byte]), "more_body": True})
+
+    async def settle(self) -> None:
+        for _ in range(100):
+            await asyncio.sleep(0)
+
+    async def test_a_gateway_that_stalls_makes_streams_wait_and_loses_no_byte(self) -> None:
+        parts = [bytes([i]) * size for i, size in enumerate([1000, 3 * streams.LONGEST_FRAME] * 4)]
+
+        async def app(scope: Any, receive: Any, send: Any) -> None:
+            for part in parts:
+                await send({"type": "http.response.body", "body": part})
+
+        self.connect(app)
+        self.send(b"O", 1, b"/\n\n")
+        await self.settle()
+        self.assertTrue(self.connection.hang_ups)
+        self.assertLess(len(self.connection.unsent), streams.MOST_UNSENT + 2 * streams.LONGEST_FRAME)
+        kind, data, body = b"", b"", b""
+        while kind != b"E":
+            data = data or (await self.received.get()).get("body", b"")
+            if data:
+                kind, _, size = streams.FRAME.unpack_from(data)
+                self.assertLessEqual(size, streams.LONGEST_FRAME)
+                body, data = body + data[streams.FRAME.size :][:size], data[streams.FRAME.size + size :]
+        self.assertTrue(body == b"".join(parts))
+
+    async def test_a_stopping_server_says_so_and_hangs_up_after_the_last_stream(self) -> None:
+        self.connect(lambda scope, receive, send: asyncio.gather(receive(), receive()))
+        await self.received.get()
+        self.send(b"O", 1, b"/\n\n")
+        self.stopping = True
+        self.assertEqual((await self.received.get())["body"], streams.FRAME.pack(b"G", 0, 0))
+        await asyncio.sleep(3 * streams.LOOK_EVERY)
+        self.assertFalse(self.serving.done())
+        self.send(b"C", 1)
+        self.assertEqual((await self.received.get())["body"], streams.FRAME.pack(b"E", 1, 0))
+        await self.serving
+
+    async def test_what_is_no_frame_ends_the_connection_and_its_streams(self) -> None:
+        for bad in (b"?", 2, 0), (b"O", 1, 0), (b"O", 2, streams.LONGEST_FRAME + 1):
+            self.connect(lambda scope, receive, send: asyncio.gather(receive(), receive()))
+            await self.received.get()
+            self.send(b"O", 1, b"/\n\n")
+            self.sent.put_nowait({"body": streams.FRAME.pack(*bad), "more_body": True})
+            await self.serving
+            await self.settle()
+            self.assertFalse(self.connection.hang_ups)
+
+    def test_nothing_is_shared_if_anything_is_in_between(self) -> None:
+        def is_direct(claimed: str, *peer: object) -> bool:
+            return streams.is_direct({"headers": [(b"tapseal-from", claimed.encode())], "client": peer})
+
+        self.assertTrue(is_direct("10.0.0.7:80", "::ffff:10.0.0.7", 80) and is_direct("[fe80::1%a]:80", "fe80::1", 80))
+        self.assertFalse(is_direct("10.0.0.7:80", "10.0.0.7", 81) or is_direct("10.0.0.7:80", "10.0.0.8", 80))
+        self.assertFalse(is_direct("", "10.0.0.7", 80) or is_direct("10.0.0.7:80"))
+        ours = ["tapseal_vllm.Middleware"]
+        self.assertTrue(streams.may_offer(Namespace(middleware=ours, api_server_count=None)))
+        self.assertFalse(streams.may_offer(Namespace(middleware=ours, api_server_count=2)))
+        self.assertFalse(streams.may_offer(Namespace(middleware=[*ours, "site.Quotas"], api_server_count=1)))
 
 
 class Filters(unittest.TestCase):
