@@ -290,7 +290,7 @@ func (b *Bench) warm(ctx context.Context, rate float64, clusters ...*Cluster) er
 
 // HighestBare returns the trial at the highest rate that the bare server sustains.
 func (b *Bench) HighestBare(ctx context.Context) (best *Trial, err error) {
-	_, err = search(b.guess(2000), func(rate float64) (bool, error) {
+	_, err = search(b.guess(2000), resolution, func(rate float64) (bool, error) {
 		t, err := b.Run(ctx, b.Bare, b.short(rate))
 		if err != nil || !t.within(maxBare) {
 			return false, err
@@ -304,7 +304,7 @@ func (b *Bench) HighestBare(ctx context.Context) (best *Trial, err error) {
 // HighestAudited returns the comparison at the highest rate that the audited cluster sustains. It searches
 // with short trials, and then lowers the rate until a full trial confirms it.
 func (b *Bench) HighestAudited(ctx context.Context) (*Comparison, error) {
-	rate, err := search(b.guess(750), func(rate float64) (bool, error) {
+	rate, err := search(b.guess(750), resolution, func(rate float64) (bool, error) {
 		plan := b.short(rate)
 		t, err := b.Run(ctx, b.Audited, plan)
 		if err != nil || !t.within(maxBare+MaxAdded) {
@@ -343,12 +343,13 @@ func (b *Bench) guess(perCore float64) float64 {
 	return perCore * float64(b.setup.serverCores()) / (1 + 15*b.Agents + 200*b.Huge) // each costs about so many chats
 }
 
-const minRate = 20
+const minRate = 5
 
 var errNoRate = fmt.Errorf("%w: not even %d requests a second were sustained; is the machine busy?", ErrUnsound, minRate)
 
-// search starts from the given rate, bisects, and returns the highest rate that it found to be sustained.
-func search(rate float64, sustained func(float64) (bool, error)) (float64, error) {
+// search starts from the given rate, bisects, and returns the highest rate that it found to be sustained, to
+// within a factor.
+func search(rate, resolution float64, sustained func(float64) (bool, error)) (float64, error) {
 	low, high := 0.0, math.Inf(1)
 	for high > low*resolution {
 		ok, err := sustained(rate)

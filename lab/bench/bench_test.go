@@ -23,12 +23,12 @@ import (
 
 func TestASearchEndsJustBelowTheHighestRate(t *testing.T) {
 	for _, highest := range []float64{90, 9_999, 10_000, 43_210} {
-		got, err := search(10_000, func(rate float64) (bool, error) { return rate <= highest, nil })
+		got, err := search(10_000, resolution, func(rate float64) (bool, error) { return rate <= highest, nil })
 		if err != nil || got > highest || got*resolution < highest {
 			t.Errorf("found %g for %g: %v", got, highest, err)
 		}
 	}
-	if _, err := search(10_000, func(float64) (bool, error) { return false, nil }); !errors.Is(err, ErrUnsound) {
+	if _, err := search(10_000, resolution, func(float64) (bool, error) { return false, nil }); !errors.Is(err, ErrUnsound) {
 		t.Errorf("with nothing sustained: %v", err)
 	}
 }

@@ -9,6 +9,7 @@
 // host.go says how good the machine was meanwhile, and cluster.go starts a cluster and checks its audit.
 // proxy.go puts an ordinary proxy in the audit's place. report.go has the measurements on offer, and figures.go their summary.
 // engines.go has the stand-in as an outside engine. where.go and slowest.go say where a trial's time went. distant.go puts the cluster across an imitated network.
+// overload.go sends it more than it can carry.
 package bench
 
 import (
@@ -25,6 +26,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -93,7 +95,7 @@ type Cluster struct {
 	binary, generator string
 	loadCores         Cores
 	up                *cluster.Process
-	answered          int64 // over all trials
+	answered          atomic.Int64 // over all trials
 
 	// These are set by noteEpochs.
 	published int
@@ -256,7 +258,7 @@ type Audit struct {
 // Audit waits for the verdicts of every epoch that can hold a trial's answers. Call it as soon as the trial
 // ends. It returns an error if any verdict is not a match.
 func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
-	j := auditProgress{answered: c.answered}
+	j := auditProgress{answered: c.answered.Load()}
 	if !c.noted.IsZero() {
 		j.due = c.published + int(time.Since(c.noted)/(c.epoch+c.epoch/10)) // A tenth is for the seals themselves.
 	}

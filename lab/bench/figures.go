@@ -131,24 +131,6 @@ func (c *Comparison) addDelays(f *Figures, g load.Group) {
 	f.add(topic, prefix+"raw_first_max", "%.0f", ms(first.At(100)))
 }
 
-// overloadFigures returns what became of all the requests of a trial that had more than the cluster can carry.
-func (t *Trial) overloadFigures() (f Figures) {
-	var answer, refusal, unsent float64 // each the worst group's p99
-	for _, g := range t.Groups {
-		answer, refusal = max(answer, ms(g.Total.At(99))), max(refusal, ms(g.Refusal.At(99)))
-		unsent = max(unsent, ms(g.Unsent.At(99)))
-	}
-	f.add("overload", "overload_rate", "%.0f", t.Plan.Rate)
-	f.add("overload", "overload_carried", "%.0f", float64(t.completed())/t.Seconds)
-	f.add("overload", "overload_answer_p99", "%.0f", answer)
-	f.add("overload", "overload_refusal_p99", "%.0f", refusal)
-	f.add("overload's losses", "overload_refused", "%d", t.Counts().Refused)
-	f.add("overload's losses", "overload_failed", "%d", t.Counts().Failed)
-	f.add("overload's losses", "overload_unsent_p99", "%.0f", unsent)
-	f.add("overload's losses", "overload_starved", "%v", t.Host.Starved())
-	return f
-}
-
 // printCosts writes a table of the processor time that each role used in some trials, which are keyed by their names.
 func printCosts(w io.Writer, trials map[string]*Trial) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)

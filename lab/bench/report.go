@@ -45,17 +45,6 @@ func (b *Bench) Idle(ctx context.Context) (*Comparison, error) {
 	return c, err
 }
 
-// Overload sends the audited cluster twice the rate that it carries. There is no warm-up, so the overload's onset counts.
-func (b *Bench) Overload(ctx context.Context, carried float64) (Figures, error) {
-	p := b.Plan(2 * carried)
-	p.Warmup = 0
-	c, err := b.runAudited(ctx, p)
-	if err != nil {
-		return nil, err
-	}
-	return c.Audited.overloadFigures(), b.Audited.CheckNoneEnded()
-}
-
 // Peer sends the requests of an earlier comparison through a proxy, to new bare servers. It compares that with the same bare trial.
 func (b *Bench) Peer(ctx context.Context, proxy string, earlier *Comparison) (*Comparison, error) {
 	setup, plan := b.setup, earlier.Audited.Plan

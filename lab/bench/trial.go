@@ -28,7 +28,8 @@ const ratePerGenerator = 45_000
 
 // A Plan is the load of one trial.
 type Plan struct {
-	Rate             float64 // with 0, nothing is sent
+	Rate             float64   // with 0, nothing is sent
+	Start            time.Time // default: as soon as the generators can have connected
 	Warmup, Duration time.Duration
 	Seed             uint64
 	Pace             float64 // the pace that the cluster was started with
@@ -85,7 +86,7 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (_ *Trial, err error) {
 		roles[engine.PID()] = engineRole
 	}
 	maps.Copy(roles, p.Watch)
-	start := time.Now().Add(timeToConnect(p.Rate))
+	start := cmp.Or(p.Start, time.Now().Add(timeToConnect(p.Rate)))
 	var commands []*exec.Cmd
 	outputs, complaints := make([]bytes.Buffer, generators), make([]bytes.Buffer, generators)
 	for i := range generators {
@@ -149,7 +150,7 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (_ *Trial, err error) {
 	t.Metrics = <-metrics
 	gained := <-stored
 	t.Ordinary, t.Stored, t.Samples = t.Group(load.Ordinary), gained[0], gained[1]
-	c.answered += t.Counts().Answered
+	c.answered.Add(t.Counts().Answered)
 	if t.Counts().Wrong > 0 {
 		var report strings.Builder
 		_ = t.Print(&report)

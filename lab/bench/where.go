@@ -95,7 +95,9 @@ func (t *Trial) addTail(f *Figures) {
 		links, dials = append(links, l.Total.At(99)), dials+l.Dials
 	}
 	for _, s := range t.Ordinary.Timeline {
-		seconds = append(seconds, s.Total.At(99))
+		if s.Sent > 0 {
+			seconds = append(seconds, s.Total.At(99))
+		}
 	}
 	f.add("tail", "idle_cores", "%.1f", t.Host.Idle)
 	f.add("tail", "unsent_p99", "%.1f", ms(t.Ordinary.Unsent.At(99)))

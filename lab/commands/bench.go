@@ -26,7 +26,6 @@ type benchCmd struct {
 	Pace      []float64     `help:"Measure with each stream held to this many tokens a second. 0 is flat out. The default is 0,50."`
 	Rate      []float64     `help:"Compare audited and bare servers at this many requests a second, and report CPU. Give one rate for each pace. The default is to find the highest rate."`
 	Idle      bool          `help:"Send nothing, and report the cores that the audit keeps busy."`
-	Overload  bool          `help:"Afterwards send twice the rate, and report how long answers and refusals take."`
 	Duration  time.Duration `default:"20s" help:"Length of the reported trial. By default it spans two draws. The trials that search for the highest rate are a third as long."`
 	Interrupt bool          `help:"End a paced trial without waiting for the streams that are still open, which can take over a minute."`
 	Taps      *int          `help:"Number of links. The default is 8."`
@@ -50,10 +49,11 @@ type benchCmd struct {
 	NoiseSeed uint64  `group:"The machine" default:"1" help:"Fixes when those slices come."`
 	Dir       string  `group:"The machine" help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
 
-	Engines int  `group:"Behind the engine adapter" placeholder:"N" help:"Run the stand-in as N servers that speak as vLLM does, as in a deployment, and not inside the gateways. This build plays them for every build, on the generators' cores."`
+	Engines *int `group:"Behind the engine adapter" placeholder:"N" help:"Run the stand-in as N servers that speak as vLLM does, as in a deployment, and not inside the gateways. This build plays them for every build, on the generators' cores."`
 	Stock   bool `group:"Behind the engine adapter" help:"Have each of their streams use a connection of its own, as without the plugin."`
 
 	distanceFlags `group:"Across a network"`
+	overloadFlags `group:"Overload"`
 	agentFlags
 }
 
@@ -79,6 +79,10 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	measure := c.measure
+	if c.Overload != nil {
+		measure = c.measureOverload
+	}
 	var summary bench.Summary
 	defer func() { fmt.Print(&summary) }() // after an error too, since the earlier runs still count
 	for i, pace := range c.Pace {
@@ -86,7 +90,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 			// Each trial takes the next seed, and no search has as many trials as lie between two runs' seeds.
 			run := benchRun{setup: setup, pace: pace, rate: c.Rate[i], seed: c.Seed<<20 + number<<10, peers: c.Peers}
 			for _, run.setup.Binary = range c.Binary {
-				if err := c.measure(ctx, run, &summary); err != nil {
+				if err := measure(ctx, run, &summary); err != nil {
 					return benchError(err)
 				}
 				run.peers = nil
@@ -103,15 +107,15 @@ func (c *benchCmd) resolve() error {
 		return errors.New("--runs and --duration must be more than 0")
 	case slices.ContainsFunc(slices.Concat(c.Rate, c.Pace), func(n float64) bool { return !(n >= 0) }):
 		return errors.New("a rate or a pace cannot be negative")
-	case c.Engines < 0 || c.Stock && c.Engines == 0:
-		return errors.New("--engines cannot be negative, and --stock needs it")
-	case c.Idle && (c.Rate != nil || c.Overload):
-		return errors.New("--idle sends nothing, so leave out --rate and --overload")
-	case c.Overload && c.Proxy != "":
-		return errors.New("--overload is for the audit, so leave out --proxy")
+	case c.Idle && c.Rate != nil:
+		return errors.New("--idle sends nothing, so leave out --rate")
 	}
-	if err := c.resolveDistance(); err != nil {
+	if err := cmp.Or(c.resolveOverload(), c.resolveDistance()); err != nil {
 		return err
+	}
+	c.Engines = cmp.Or(c.Engines, new(0))
+	if *c.Engines < 0 || c.Stock && *c.Engines == 0 {
+		return errors.New("--engines cannot be negative, and --stock needs it")
 	}
 	if c.Pace == nil {
 		c.Pace = defaultPaces
@@ -159,8 +163,8 @@ func (c *benchCmd) setup() (s bench.Setup, err error) {
 	} else {
 		s.Flags = append(s.Flags, fmt.Sprint("--taps=", *cmp.Or(c.Taps, new(8))))
 	}
-	if c.Engines > 0 {
-		s.Engines = bench.Engines{Count: c.Engines, Options: modelserver.Options{ReadTime: c.ReadTime, Stock: c.Stock}}
+	if *c.Engines > 0 {
+		s.Engines = bench.Engines{Count: *c.Engines, Options: modelserver.Options{ReadTime: c.ReadTime, Stock: c.Stock}}
 		if s.Engines.Binary, err = os.Executable(); err != nil {
 			return s, err
 		}
@@ -230,17 +234,12 @@ func (c *benchCmd) measure(ctx context.Context, run benchRun, summary *bench.Sum
 		}
 		summary.Add("peer="+name+label, peer.Figures())
 	}
-	figures, subject := found.Figures(), "build="+shortPath(setup.Binary)
+	subject := "build=" + shortPath(setup.Binary)
 	if c.Proxy != "" {
 		subject += " proxy=" + c.Proxy
 	}
-	if c.Overload { // last, since it leaves the machine with a backlog
-		var more bench.Figures
-		more, err = b.Overload(ctx, found.Audited.Plan.Rate)
-		figures = append(figures, more...)
-	}
-	summary.Add(subject+label, figures)
-	return err
+	summary.Add(subject+label, found.Figures())
+	return nil
 }
 
 // enginesLabel returns what the summary says of outside engines, or nothing if there are none.

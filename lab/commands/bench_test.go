@@ -40,6 +40,8 @@ func TestTheBenchmarksDefaultsFollowItsOtherFlags(t *testing.T) {
 func TestTheBenchmarkRefusesFlagsThatItWouldIgnore(t *testing.T) {
 	for line, cause := range map[string]string{
 		"--fault rack": "needs --distance", "--distance --fault disk": "tap-disk", "--distance --taps 8": "--taps",
+		"--stock": "--stock needs", "--lose vault-0": "need --overload", "--overload disk": "disk", "--overload tap --distance": "leave out",
+		"--overload engine --pace 0": "with a pace", "--overload tap --share 2": "--share",
 		"--idle --rate 5": "--idle", "--peers envoy": "envoy", "--rate=-1": "negative", "--rate 1,2,3": "one rate for each pace",
 	} {
 		if _, err := parseBench(t, line); err == nil || !strings.Contains(err.Error(), cause) {

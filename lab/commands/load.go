@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"runtime"
 	"time"
@@ -35,6 +36,9 @@ type loadCmd struct {
 	Unstreamed   float64 `default:"0.2" help:"Share of answers that are not streamed." group:"Traffic"`
 	Features     float64 `help:"Share of requests with tools, structured output, reasoning, sampling options or images. The model must accept them all." group:"Traffic"`
 	PromptScale  float64 `default:"1" help:"Make prompts this many times as long as the reference load's." group:"Traffic"`
+	AnswerScale  float64 `default:"1" help:"Make answers this share of the length of the reference load's." group:"Traffic"`
+	Tenant       int     `placeholder:"N" help:"Send every chat with the key tenant-N. The default is a thousand keys, some far busier than others." group:"Traffic"`
+	Retries      int     `help:"Send a chat again so many times if it is refused, as OpenAI's clients do. Each try counts as a request." group:"Traffic"`
 	EveryRelease bool    `help:"Ask for a receipt with every release, and check each." group:"Traffic"`
 	Pace         float64 `help:"The servers' pace in tokens a second, if they have one. The time that it imposes is left out of total latency." group:"Traffic"`
 	Apart        bool    `help:"Report the first link separately." group:"Traffic"`
@@ -44,8 +48,10 @@ type loadCmd struct {
 
 	agentFlags
 
-	HTTP2   bool `name:"http2" help:"Speak only HTTP/2. Unruly clients keep to HTTP/1.1." group:"Protocol"`
-	Streams int  `default:"100" help:"With --http2, the most requests at once on a connection. A few stand for many browsers, and a hundred for a few proxies." group:"Protocol"`
+	HTTP2     bool       `name:"http2" help:"Speak only HTTP/2. Unruly clients keep to HTTP/1.1." group:"Protocol"`
+	Streams   int        `default:"100" help:"With --http2, the most requests at once on a connection. A few stand for many browsers, and a hundred for a few proxies." group:"Protocol"`
+	Reconnect bool       `help:"In HTTP/1.1, open a new connection for each request." group:"Protocol"`
+	From      netip.Addr `placeholder:"IP" help:"Connect from this address." group:"Protocol"`
 
 	Connections int           `help:"The most connections to open. The default follows the limit on open files."`
 	Timeout     time.Duration `default:"30s" help:"How long a server may be silent."`
@@ -91,6 +97,7 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 		Model: c.Model, Unstreamed: c.Unstreamed, Features: c.Features, PromptScale: c.PromptScale, EveryRelease: c.EveryRelease, Pace: c.Pace,
 		Apart: c.Apart, Hot: c.Hot, Long: c.Long, Unruly: c.Unruly, Connections: c.Connections, Timeout: c.Timeout,
 		API: c.API, Agents: c.Agents, Huge: c.Huge, AgentPause: c.AgentPause,
+		AnswerScale: c.AnswerScale, Tenant: c.Tenant, From: c.From, Retries: c.Retries, Reconnect: c.Reconnect,
 	}
 	if c.HTTP2 {
 		config.Streams = max(c.Streams, 1)

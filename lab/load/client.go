@@ -72,8 +72,10 @@ func (c *client) run() {
 			err = c.exchange(a)
 		}
 		if err != nil {
-			c.disconnect()
 			c.sample.outcome, c.sample.reason = classify(err)
+		}
+		if err != nil || c.Reconnect {
+			c.disconnect()
 		}
 		if c.entry.Receipt != "" {
 			c.writeHistory(c.entry)

@@ -21,11 +21,13 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/openaiclient"
 )
@@ -58,6 +60,7 @@ type Config struct {
 	Unstreamed   float64 // share of requests; 0.2 in the reference load
 	Features     float64 // share of requests with tools, reasoning, images and so on; 0 in the reference load
 	PromptScale  float64 // how many times as long as the reference load's the prompts are; default 1
+	AnswerScale  float64 // the same for the answers, which it can only shorten
 	EveryRelease bool    // ask for a receipt with every part of a streamed answer, not only at its end
 	// Pace is the servers' tokens a second, if they are paced. The time that the pace imposes is then left
 	// out of total latency, where it would hide differences of a few milliseconds.
@@ -77,6 +80,12 @@ type Config struct {
 	// Streams, if it is set, makes clients speak HTTP/2, with up to this many requests at once on each connection. A few
 	// stand for many browsers and programs, and a hundred for a few proxies. Unruly clients keep to HTTP/1.1.
 	Streams int
+
+	Tenant int        // if set, every chat has this tenant's key
+	From   netip.Addr // if set, every connection comes from it
+	// Retries is how often a chat is sent again if it was refused, or failed before any text. Each try counts as a request.
+	Retries   int
+	Reconnect bool // each request in HTTP/1.1 has a new connection
 
 	Connections int           // the most to open; the default follows the limit on open files
 	Timeout     time.Duration // how long a server may be silent; default 30 s
@@ -144,6 +153,10 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 		return nil, errors.New("the shares of agents', huge, long and unruly requests must add up to at most 1")
 	case c.AgentPause < 0:
 		return nil, errors.New("the agents' pause must be positive")
+	case !(c.AnswerScale >= 0 && c.AnswerScale <= 1):
+		return nil, errors.New("the answers' scale must be from 0 to 1")
+	case c.Tenant < 0 || c.Tenant >= tenants:
+		return nil, fmt.Errorf("the tenant must be from 1 to %d", tenants-1)
 	case c.Streams < 0:
 		return nil, errors.New("the number of streams must be positive")
 	case !(c.PromptScale >= 0 && c.PromptScale <= maxPromptScale):
@@ -206,7 +219,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	g.clients.Wait()
 	for _, p := range g.pools {
 		if chats := p.result.Groups[Ordinary]; chats != nil {
-			*p.result.link(p.url.String()) = LinkResult{chats.Total, p.lateDials.Load()}
+			*p.result.link(p.url.String()) = LinkResult{Total: chats.Total, Dials: p.lateDials.Load(), Handshake: p.handshakes}
 		}
 		result.add(p.result)
 	}
@@ -281,11 +294,26 @@ func (p *pool) finish(a *arrival, s *sample) {
 	}
 	p.totals.count(s.outcome)
 	if s.outcome == answered && now >= p.Warmup && now < p.Warmup+p.Duration {
-		p.result.Group(a.group).Completed++
+		p.result.Group(a.group).complete(int((now - p.Warmup) / time.Second))
 	}
 	if a.at >= p.Warmup || s.outcome == wrong {
 		p.result.Group(a.group).record(int(max(a.at-p.Warmup, 0)/time.Second), s)
 	}
+	if (s.outcome == refused || s.outcome == failed && !s.begun) && a.tries < p.Retries && a.call == nil && a.group != Unruly {
+		p.retry(*a, now)
+	}
+}
+
+// retry sends an arrival again, after such a pause as OpenAI's clients make.
+func (p *pool) retry(a arrival, now time.Duration) {
+	pause := 500 * time.Millisecond << min(a.tries, 4)
+	pause -= time.Duration(a.seed % uint64(pause/4))
+	a.at, a.tries = now+pause, a.tries+1
+	p.pending.Go(func() {
+		if sleep.For(p.ctx, pause) {
+			p.submit(a)
+		}
+	})
 }
 
 func (g *generator) writeHistory(e openaiclient.HistoryEntry) {

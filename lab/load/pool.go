@@ -45,9 +45,10 @@ type pool struct {
 	multiplexed bool // its clients speak HTTP/2
 
 	// Each pool counts for itself. With one lock for all, a thread that lost its core while counting would stop them all.
-	counting sync.Mutex // guards result and totals
-	result   *Result
-	totals   Counts
+	counting   sync.Mutex // guards these three
+	result     *Result
+	totals     Counts
+	handshakes Latency
 
 	mu      sync.Mutex // guards the rest
 	size    int
@@ -212,6 +213,7 @@ func (p *pool) dialTCP() (net.Conn, error) {
 func (p *pool) dial() (outer, tcp net.Conn, err error) {
 	if p.measuring.Load() {
 		p.lateDials.Add(1)
+		defer p.noteHandshake(time.Now())
 	}
 	tcp, err = p.dialTCP()
 	if err != nil {
@@ -237,10 +239,20 @@ func (p *pool) dial() (outer, tcp net.Conn, err error) {
 	return secure, tcp, nil
 }
 
+func (p *pool) noteHandshake(began time.Time) {
+	took := time.Since(began)
+	p.counting.Lock()
+	defer p.counting.Unlock()
+	p.handshakes.record(took)
+}
+
 // source picks the source address for the next connection. If the link is on loopback and the pool needs more
 // ports than one address has, it cycles through 127.0.0.1, 127.0.0.2 and so on. Otherwise it returns the zero
 // Addr, which leaves the choice to the kernel.
 func (p *pool) source() netip.Addr {
+	if p.From.IsValid() {
+		return p.From
+	}
 	conns := p.limit
 	if p.multiplexed {
 		conns /= p.Streams

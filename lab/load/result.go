@@ -34,6 +34,8 @@ type LinkResult struct {
 	Total Latency `json:"total"` // of its chats
 	// Dials is how many connections were opened after the warm-up. Each costs both ends more than a request does.
 	Dials int64 `json:"dials"`
+	// Handshake is how long those took to open, or to fail.
+	Handshake Latency `json:"handshake"`
 }
 
 func (r *Result) link(url string) *LinkResult {
@@ -74,6 +76,8 @@ type GroupResult struct {
 	// Completed counts the answers that ended within the measured period, whenever they were due. Under
 	// overload it gives the true throughput, because Answered includes answers that came after the period.
 	Completed int64 `json:"completed"`
+	// Cut is how many of the streams that failed had given some text.
+	Cut int64 `json:"cut"`
 	// Resent is how often a request was sent again, because a GOAWAY said that it was not processed.
 	Resent     int64            `json:"resent"`
 	Tokens     int64            `json:"tokens"`
@@ -92,8 +96,27 @@ type GroupResult struct {
 // A Second is one second of a GroupResult.
 type Second struct {
 	Counts
+	Completed  int64   `json:"completed"` // answers that ended in it, whenever they were due
 	FirstToken Latency `json:"first_token"`
 	Total      Latency `json:"total"`
+	Refusal    Latency `json:"refusal"`
+}
+
+func (s *Second) merge(from *Second) {
+	s.add(from.Counts)
+	s.Completed += from.Completed
+	s.FirstToken.merge(from.FirstToken)
+	s.Total.merge(from.Total)
+	s.Refusal.merge(from.Refusal)
+}
+
+// Between adds up the timeline from the start of one second to that of another.
+func (t *GroupResult) Between(from, to int) *Second {
+	sum := new(Second)
+	for _, s := range t.Timeline[min(from, len(t.Timeline)):min(to, len(t.Timeline))] {
+		sum.merge(s)
+	}
+	return sum
 }
 
 type outcome uint8
@@ -171,6 +194,11 @@ func (t *GroupResult) second(i int) *Second {
 	return t.Timeline[i]
 }
 
+func (t *GroupResult) complete(second int) {
+	t.Completed++
+	t.second(second).Completed++
+}
+
 func (t *GroupResult) record(second int, s *sample) {
 	at := t.second(second)
 	t.count(s.outcome)
@@ -181,6 +209,9 @@ func (t *GroupResult) record(second int, s *sample) {
 		t.Reasons[s.reason]++
 		if s.outcome == refused {
 			t.Refusal.record(s.total)
+			at.Refusal.record(s.total)
+		} else if s.outcome == failed && s.begun {
+			t.Cut++
 		}
 		return
 	}
@@ -237,11 +268,13 @@ func (r *Result) add(other *Result) {
 	for url, from := range other.Links {
 		r.link(url).Total.merge(from.Total)
 		r.link(url).Dials += from.Dials
+		r.link(url).Handshake.merge(from.Handshake)
 	}
 	for g, from := range other.Groups {
 		t := r.Group(g)
 		t.add(from.Counts)
 		t.Completed += from.Completed
+		t.Cut += from.Cut
 		t.Resent += from.Resent
 		t.Tokens += from.Tokens
 		t.Bytes.add(from.Bytes)
@@ -255,9 +288,7 @@ func (r *Result) add(other *Result) {
 		}
 		for i, s := range from.Timeline {
 			if s != nil {
-				t.second(i).add(s.Counts)
-				t.second(i).FirstToken.merge(s.FirstToken)
-				t.second(i).Total.merge(s.Total)
+				t.second(i).merge(s)
 			}
 		}
 	}

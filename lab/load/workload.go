@@ -55,6 +55,7 @@ type arrival struct {
 	prompt, answer int // tokens
 	prefix         int // how many bytes of its tenant's system prompt it begins with
 	repeated       int // how many of its bytes the tenant has sent before; for an agent, known once it is composed
+	tries          int // that came before this one
 	stream         bool
 	group          Group
 	call           *call // nil unless it is an agent's
@@ -120,9 +121,9 @@ func (s *schedule) next() arrival {
 		at:     time.Duration(s.now * float64(time.Second)),
 		seed:   r.Uint64(),
 		link:   s.links.at(r.Float64()),
-		tenant: s.tenants.at(r.Float64()),
+		tenant: cmp.Or(c.Tenant, s.tenants.at(r.Float64())),
 		prompt: int(math.Ceil(logNormal(r, promptMean*cmp.Or(c.PromptScale, 1), promptSigma))),
-		answer: int(math.Ceil(logNormal(r, AnswerMean, answerSigma))),
+		answer: int(math.Ceil(logNormal(r, AnswerMean*cmp.Or(c.AnswerScale, 1), answerSigma))),
 		group:  Ordinary,
 	}
 	prefixed := r.Float64() < prefixShare

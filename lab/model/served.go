@@ -11,7 +11,7 @@ import (
 // batch-invariant. p's Usage has the counts so far.
 //
 // It also returns a figure to report as the token's log-probability. That is a hash of every logit so far, in the usual range
-// of such figures: it shows other arithmetic just as well, and the true one would take a third as long as the token.
+// of such figures: it shows other arithmetic just as well, and costs nothing more.
 func (s *Sequence) Next(p *link.Piece) (t Token, logprob float32) {
 	s.step(p, classOf(MaxBatch))
 	if p.Finish == wire.Open {
