@@ -82,12 +82,22 @@ func (w *pass) prefetch() {
 	}
 	for _, d := range batch {
 		if s := d.stream; s != nil {
-			sum += len(s.partial) + s.a.prefetch()
+			sum += len(s.partial) + s.limit
+		}
+	}
+	for _, d := range batch {
+		if s := d.stream; s != nil {
+			sum += s.a.prefetch()
 		}
 	}
 	for _, d := range batch {
 		if s := d.stream; s != nil {
 			sum += s.a.prefetchBeyond()
+		}
+	}
+	for _, d := range batch {
+		if s := d.stream; s != nil && s.a.splice != nil {
+			sum += s.a.splice.prefetch()
 		}
 	}
 	for _, d := range batch {
@@ -100,19 +110,25 @@ func (w *pass) prefetch() {
 
 // prefetch reads a field in each of the cache lines that a token uses. The result means nothing.
 func (a *answer) prefetch() int {
-	return int(a.digest[0]) + int(a.grain.length) + a.validator.Prefetch() + a.state.tokens + a.state.traceTokens + len(a.stops.held) + a.generated +
-		len(a.emitted) + a.spoken + len(a.next.Text) + int(a.next.Cached) + len(a.callName) + int(a.promptTokens)
+	return int(a.digest[0]) + int(a.grain.length) + a.validator.Prefetch() + a.state.tokens + a.state.traceTokens + len(a.stops.held) +
+		a.generated + len(a.emitted) + a.spoken + len(a.next.Text) + int(a.next.Cached) + int(a.room[0]) + len(a.callName) + int(a.promptTokens)
 }
 
 // prefetchBeyond is like prefetch, for what the answer points to.
 func (a *answer) prefetchBeyond() int {
-	return int(a.x.Number) + int(a.x.MaxTokens) + lastByte(a.next.Text[:min(cap(a.next.Text), 1)]) +
-		lastByte(a.next.Metadata[:min(cap(a.next.Metadata), 1)])
+	sum := int(a.x.Number) + int(a.x.MaxTokens)
+	if a.splice != nil {
+		sum += len(a.splice.given.Text) + len(a.splice.given.Metadata)
+	}
+	return sum
 }
 
-func lastByte(b []byte) int {
-	if len(b) == 0 {
-		return 0
+// prefetch reads the ends of the output so far, where the next piece goes.
+func (s *splice) prefetch() (sum int) {
+	for _, b := range [...][]byte{s.given.Text, s.given.Metadata} {
+		if len(b) > 0 {
+			sum += int(b[len(b)-1])
+		}
 	}
-	return int(b[len(b)-1])
+	return sum
 }

@@ -16,18 +16,21 @@ import (
 
 // A splice joins what several requests give into one answer.
 type splice struct {
-	emit func(*link.Piece)
+	emit     func(*link.Piece)
+	emitOpen func(*link.Piece) // if set, it does the same for any piece but the last, with fewer cache misses
 
 	output bool       // something has been emitted
-	given  link.Piece // that
 	behind bool       // the latest request is not the one that gave it all
-	owed   link.Piece // what that request has yet to give again
+	given  output     // that
+	owed   output     // what that request has yet to give again
 	next   link.Piece // what it has given beyond that, and is not yet emitted
 
 	dropped bool // the first server has lost the answer, though it may still be in service
 	resumed bool // it has been given up
 	differs bool // the latest request's answer has another start
 }
+
+type output struct{ Text, Metadata []byte }
 
 // rewind prepares for a request that gives the answer from its start.
 func (s *splice) rewind() {
@@ -54,11 +57,15 @@ func (s *splice) add(p *link.Piece) bool {
 }
 
 func (s *splice) pass(p *link.Piece) {
+	emit := s.emit
 	if p.Finish == wire.Open {
-		s.given.Extend(p)
+		s.given.Text, s.given.Metadata = append(s.given.Text, p.Text...), append(s.given.Metadata, p.Metadata...)
+		if s.emitOpen != nil {
+			emit = s.emitOpen
+		}
 	}
 	s.output = true
-	s.emit(p)
+	emit(p)
 }
 
 // cutCommon cuts the length of the shorter from the start of both, and reports whether they began alike.
