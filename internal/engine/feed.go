@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 
@@ -76,6 +77,23 @@ func (f *feed) lend(s *stream) {
 	for f.stream, f.unread = s, (bytes.Buffer{}); f.stream != nil; {
 		f.wait()
 	}
+}
+
+// lendFrom is lend for a connection that no loop has yet. It returns what has the rest of the body.
+//
+// The stream is lent first, so that a server which is far ahead waits for the decoder, and does not fill the feed.
+func lendFrom(c *conn, s *stream) io.Reader {
+	f := newFeed(c.ctx, nil)
+	f.stream = s
+	if c.follow(f) != nil {
+		return c
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.stream != nil {
+		f.wait()
+	}
+	return f
 }
 
 func (f *feed) Read(b []byte) (int, error) {

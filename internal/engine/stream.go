@@ -45,16 +45,13 @@ func readStream(body io.Reader, d *dialect, a *answer, progress func()) error {
 	var buffer []byte
 	for !s.ended {
 		if c, ok := body.(*conn); ok && s.isRoutine() {
-			if f := newFeed(c.ctx, nil); c.follow(f) == nil {
-				body = f
-			}
-		}
-		if f, ok := body.(*feed); ok && s.isRoutine() {
+			buffer, body = nil, lendFrom(c, s)
+		} else if f, ok := body.(*feed); ok && s.isRoutine() {
 			buffer = nil
 			f.lend(s)
-			if s.ended {
-				break
-			}
+		}
+		if s.ended {
+			break
 		}
 		if buffer == nil {
 			buffer = make([]byte, 2<<10)
