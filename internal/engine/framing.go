@@ -12,9 +12,9 @@ import (
 type framing struct {
 	state    framingState
 	chunked  bool
-	toHangUp bool  // the body ends with the connection
-	left     int64 // bytes of the body or of this chunk; in a chunk's first line, its size so far
-	line     int   // how many bytes that line has had
+	toHangUp bool   // the body ends with the connection
+	left     uint64 // bytes of the body or of this chunk; in a chunk's first line, its size so far
+	line     int    // how many bytes that line has had
 }
 
 type framingState uint8
@@ -42,9 +42,9 @@ func framingOf(r *http.Response) framing {
 	case len(r.TransferEncoding) > 0: // The library allows no other than chunks.
 		return framing{state: inSize, chunked: true}
 	case r.ContentLength < 0:
-		return framing{toHangUp: true, left: math.MaxInt64}
+		return framing{toHangUp: true, left: math.MaxUint64}
 	}
-	return framing{left: r.ContentLength}
+	return framing{left: uint64(r.ContentLength)}
 }
 
 // strip moves the body's bytes to the start of data, and returns how many they are. It returns io.EOF with the last.
@@ -57,8 +57,8 @@ func (f *framing) strip(data []byte) (n int, _ error) {
 			at++
 			continue
 		}
-		size := copy(data[n:], data[at:at+int(min(f.left, int64(len(data)-at)))])
-		n, at, f.left = n+size, at+size, f.left-int64(size)
+		size := copy(data[n:], data[at:at+int(min(f.left, uint64(len(data)-at)))])
+		n, at, f.left = n+size, at+size, f.left-uint64(size)
 		if f.left == 0 && f.chunked {
 			f.state = afterData
 		} else if f.left == 0 {
@@ -90,8 +90,9 @@ func (f *framing) step(b byte) bool {
 		}
 		return b == '\n'
 	case f.state == inSize && isDigit:
+		fits := f.left < 1<<60
 		f.left = f.left<<4 | digit
-		return f.left < 1<<56
+		return fits
 	case f.line == 1 || b == '\n':
 		return false
 	case b == '\r':
@@ -105,12 +106,12 @@ func (f *framing) step(b byte) bool {
 	return true
 }
 
-func hexDigit(b byte) (int64, bool) {
+func hexDigit(b byte) (uint64, bool) {
 	if b-'0' <= 9 {
-		return int64(b - '0'), true
+		return uint64(b - '0'), true
 	}
 	letter := b | ' ' - 'a'
-	return int64(letter) + 10, letter < 6
+	return uint64(letter) + 10, letter < 6
 }
 
 // hangUp returns what it means if the connection ends here.

@@ -60,6 +60,7 @@ func TestABodyIsWholeOnlyIfItEndsAsItsHeadSays(t *testing.T) {
 
 func FuzzChunksAreReadAsTheLibraryWould(f *testing.F) {
 	f.Add([]byte("1\r\na\r\n0B;x=y\r\n0123456789\n\r\n1 \r\nb\r\n0\r\n\r\n"), uint8(2))
+	f.Add([]byte("f45ddddddd67800B;x=y\r\n0"), uint8(2))
 	f.Add([]byte("2\r\nabc\r\n"), uint8(0))
 	f.Fuzz(func(t *testing.T, wire []byte, size uint8) {
 		want, wantErr := io.ReadAll(httputil.NewChunkedReader(bytes.NewReader(wire)))
