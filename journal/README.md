@@ -76,7 +76,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [object-store](object-store.md) | Should the vaults be only a buffer in front of an S3 server? | No. It takes less CPU and code, but reveals more slowly, cannot tell when it has lost data, and the demo would need Ceph |
 | [long-streams](long-streams.md) | How is a long answer opened without reading everything that its link sent meanwhile? | The gateway appends it to a copy of its own, every few segments |
 | [one-exchange-one-job](one-exchange-one-job.md) | Where do a request's choices go? | To one server, with one timer and one charge |
-| [engine-overload](engine-overload.md) | When is an outside engine overloaded? | When its queue keeps growing, and not when a burst or a long prompt fills it |
+| [engine-overload](engine-overload.md) | When is an outside engine overloaded? | When its queue is too long for its pace, and not when a burst, a batch or a long prompt fills it |
+| [busy-gateway](busy-gateway.md) | How does a gateway that is short of processor time refuse? | While its rounds are late it begins four requests in each, and its taps refuse: first tokens in 1 s, against 10 to 33 |
 | **Speed** | | |
 | [pipes](pipes.md) | Can a frame cost less? | Yes, without gRPC, growing files or late timers; the saving bought shorter rounds |
 | [speed](speed.md) | What was in the way? | One goroutine, the price of a frame, and waking threads |

@@ -11,7 +11,7 @@ It joins tokens when it is busy, and [what it reports depends on that](bugs/busy
 | Hash only the tokens that have text | Not built. Its parsers of calls and reasoning still get the joined text, which is what made vLLM's answers differ |
 | Patch it, as we do vLLM | Not built. By its source, outputs wait in a list that one long function drains, and outside the incremental mode their text is filled in late. We could not have run the patch |
 | Refuse SGLang | It would also stop a site that has patched its own, and leave pending samples without a replayer |
-| **End the answer at a joined event, and drop the server** | Chosen. A stock SGLang then fails safely, but it fails |
+| **End the answer at a joined event, and drop the server** | Chosen. A stock SGLang then fails safely, but it fails. It now [stays in service](bugs/full-engine-left-service.md), and only the answer ends |
 
 A slow reader was our first idea for provoking a join. Socket buffers take megabytes before the server notices, so the check holds up the server's event loop in place of that.
 

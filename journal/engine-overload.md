@@ -33,3 +33,24 @@ The price is paid under overload from one key, as on a link without keys. This i
 
 Taps and gateways each had their own count of how a queue has grown. Both now use `backlog.Trend`, which leaves out the largest burst. The taps' decisions are the same as before.
 The clocks stay apart. A tap's spans last 50 ms, and it must excuse a pause of the whole link. An engine may begin one request in a second, so its spans are counted in requests. One type for both would have needed a setting for each of the tap's constants, in the code that is sealed in its box.
+
+## One queue
+
+All of the above is replaced. [Two gateways hid an overload from each other](bugs/two-gateways-hid-an-overload.md), since neither saw its line grow. Each now keeps [the common queue](one-queue.md) for each server, which a request leaves at its first event.
+
+| Choice | Result, on the fake clock |
+|---|---|
+| A burst may wait a quarter of the timeout, as designed | At three times the capacity of 64 slots an answer took 16.9 s, where it had taken 6.4 |
+| A twelfth | 8.07 s |
+| **A fifteenth, and a lasting overload a sixtieth** | Under 8 s. A site is back to normal within 5 s |
+| A target that follows the server's speed | Not built. Reading a prompt counts as waiting, so a quick server that reads many at once would look overloaded |
+
+The queue alone was not enough, in three ways.
+
+- **A batch is longer than any target.** 200 workers on four slots wait 50 s each, and add nothing to that. So a client may keep as many open as it once had without a refusal. An overload from one key asks for more, is refused, and so loses that mark. The allowance for workers that start one by one stays, at half its size.
+- **Reading looks like waiting.** With prompts that take 3 s to read, a rise from 10 to 110 a second had 263 refused, since the pace was still that of before. Nothing is now refused until the oldest has waited half a target longer than the quickest. Short and long prompts each have their quickest, or any probe would undo that.
+- **Later choices do not join.** They cannot be refused, and the pace of whole exchanges shows their cost.
+
+**What it cost.** A quick server's overload is refused later: at 100 a second, the first answers wait up to 4 s and later ones 1 s, where none took a second. A burst that takes over a second to arrive, and over 4 s to serve, is refused in part, unless it is one key's batch.
+
+**A server that only refuses.** The design counted each refusal as a request that waits for a target. At a mean of 128 that would still give it 128 a second, against 9 for a sound server. So it is passed over for a target instead.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/engine/placement"
 )
@@ -32,9 +33,10 @@ func starved(load int, mean float64) bool { return float64(load) < 0.75*mean }
 // A candidate is a member that is in service, as it was when an exchange was placed.
 type candidate struct {
 	*member
-	target *target
-	load   placement.Load
-	own    int // how many exchanges the client has there, with this one
+	target  *target
+	load    placement.Load
+	own     int          // how many exchanges the client has there, with this one
+	modesty room.Modesty // the client's, in the whole pool
 }
 
 // place returns the server for one of a job's choices, and counts that there until [Pool.release]. It reports false
@@ -60,7 +62,7 @@ func (p *Pool) place(j *job, fingerprints *placement.Fingerprints, except []*mem
 		if j.sent > 0 && !j.leave(c) {
 			return candidate{}, false
 		}
-		allowed := p.allowedFor(j, except)
+		allowed := withRoom(j, p.allowedFor(j, except))
 		if len(allowed) == 0 {
 			return candidate{}, false
 		}
@@ -70,7 +72,8 @@ func (p *Pool) place(j *job, fingerprints *placement.Fingerprints, except []*mem
 	p.fleet.placements.Begin(c.placed, fingerprints)
 	j.sent++
 	c.clients[j.client]++
-	c.own = c.clients[j.client]
+	c.own, c.modesty = c.clients[j.client], p.shares.Modesty(holder(j.client))
+	p.shares.Add(holder(j.client), 1)
 	p.crashes.at(c.member).running[j]++
 	c.used = time.Now()
 	return c, true
@@ -110,6 +113,7 @@ func (p *Pool) release(j *job, c candidate, fingerprints *placement.Fingerprints
 		j.sent--
 	}
 	countDown(c.clients, j.client)
+	p.shares.Add(holder(j.client), -1)
 	countDown(p.crashes.at(c.member).running, j)
 	c.used = time.Now()
 	c.stopIfDone()

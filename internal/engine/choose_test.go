@@ -108,7 +108,7 @@ func TestAFewOfManyServersReadASystemPromptThatIsNotHot(t *testing.T) {
 func placing(servers int) *Pool {
 	p := &Pool{fleet: newFleet()}
 	for i := range servers {
-		m := &member{placed: p.fleet.placements.Server(fmt.Sprint(i)), clients: map[tenant.ID]int{}}
+		m := &member{server: &Server{queue: new(queue)}, placed: p.fleet.placements.Server(fmt.Sprint(i)), clients: map[tenant.ID]int{}}
 		m.inService.Store(&target{run: "a run"})
 		p.members = append(p.members, m)
 	}

@@ -18,7 +18,8 @@ import (
 // the model. What such a server says depends on its load. Its parser of calls gives other text, an error swallows the tokens
 // before it, and SGLang reports a token without text only if that was joined to a neighbour.
 //
-// So under every dialect a joined event ends the answer before any of its text is emitted, and the server is used no more.
+// So under every dialect a joined event ends the answer before any of its text is emitted. A vLLM is then used no more, since it lacks
+// our plugin. SGLang has no remedy, so there a join only says that the server is too busy, and the answer goes on at another.
 // SGLang may send a step's text first, and its tokens in the next event. A gateway holds that text until it has seen them.
 
 // JoinsTokens reports whether the server has sent several tokens in one event since it was last seen down.
@@ -27,6 +28,18 @@ func (s *Server) JoinsTokens() bool { return s.joinsTokens.Load() }
 // errJoins ends the answer in which a server joins tokens. The server then counts as having another profile.
 var errJoins = fmt.Errorf("%w: it joins tokens into one event, so its text can depend on its load; "+
 	"restart it as docs/engines.md says, and without speculative decoding", inference.ErrWrongAnswer)
+
+var errBehind = &refusal{
+	reason: wire.Overloaded, full: true, what: "the engine is so busy that it joins tokens into one event; give it fewer requests at once",
+}
+
+// errorOfJoin returns the error of an answer in which a server has joined tokens. d may be nil.
+func (d *dialect) errorOfJoin() error {
+	if d != nil && d.owner == "sglang" {
+		return errBehind
+	}
+	return errJoins
+}
 
 const (
 	// joinTokens is the length of the answer in which a join is provoked.

@@ -22,7 +22,11 @@ func TestUnderEveryDialectAJoinedEventIsNeitherServedNorReplayed(t *testing.T) {
 		if got := serve(t, m, exchange(true), nil, s); string(got.Text) != "Hello" || got.Finish.Complete() || !s.JoinsTokens() {
 			t.Errorf("%s: got %q and %v", name, got.Text, got.Finish)
 		}
-		if err := replayError(t, scripted(t, Options{}, joining), m, exchange(true)); !errors.Is(err, inference.ErrWrongAnswer) {
+		want := inference.ErrWrongAnswer
+		if dialects[name].owner == "sglang" {
+			want = errBehind
+		}
+		if err := replayError(t, scripted(t, Options{}, joining), m, exchange(true)); !errors.Is(err, want) {
 			t.Errorf("%s: a replay gives %v", name, err)
 		}
 	}

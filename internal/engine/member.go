@@ -64,10 +64,25 @@ type member struct {
 	served    atomic.Bool             // it has ever been in service
 	sharing   atomic.Pointer[sharing] // trySharing writes this one
 	status    status                  // at the last poll; only watch reads it
+	vetted    time.Time               // the start of its last whole check, or zero if it has since failed in any way but by being busy; for watch only
 
 	woken     chan struct{} // makes watch poll at once
 	mu        sync.Mutex
-	rechecked chan struct{} // nil unless an exchange has failed, and the server must give the known answers again
+	rechecked *recheck // nil unless an exchange has failed, and the server must give the known answers again
+}
+
+// A recheck is a check for which exchanges are waiting.
+type recheck struct {
+	done            chan struct{}
+	settled, passed bool // watch sets them before it closes that
+}
+
+// settle tells them the result, unless it has been told. r may be nil.
+func (r *recheck) settle(passed bool) {
+	if r != nil && !r.settled {
+		r.settled, r.passed = true, passed
+		close(r.done)
+	}
 }
 
 // stopIfDone stops watching a member that has left its pool, once its exchanges have ended. An answer needs the polls
@@ -95,19 +110,19 @@ func (m *member) wake() {
 	sleep.Wake(m.woken)
 }
 
-// suspect has the server checked again, and returns a channel that is closed once it has been.
-func (m *member) suspect() <-chan struct{} {
+// suspect has the server checked again.
+func (m *member) suspect() *recheck {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.rechecked == nil {
-		m.rechecked = make(chan struct{})
+		m.rechecked = &recheck{done: make(chan struct{})}
 	}
 	m.wake()
 	return m.rechecked
 }
 
-// takeSuspicion returns the channel that suspect has handed out, for the caller to close, or nil if there is none.
-func (m *member) takeSuspicion() (rechecked chan struct{}) {
+// takeSuspicion returns what suspect has handed out, for the caller to settle, or nil if there is none.
+func (m *member) takeSuspicion() (rechecked *recheck) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	rechecked, m.rechecked = m.rechecked, nil
@@ -117,6 +132,25 @@ func (m *member) takeSuspicion() (rechecked chan struct{}) {
 // busy lists the refusals of a server that works, and would answer later.
 var busy = []wire.FinishReason{wire.Overloaded, wire.OverQuota1s, wire.OverQuota10s, wire.OverQuota60s}
 
+// onlyBusy reports whether a poll that began at some time has failed only for want of room or time, while the server works. So it
+// has refused, or has meanwhile given a token to a client of any gateway.
+func (m *member) onlyBusy(err error, began time.Time) bool {
+	if lacksPorts(err) || slices.Contains(busy, refusalIn(err)) {
+		return true
+	}
+	return timedOut(err) && (m.server.queue.lastAnswered().After(began) || m.placed.AnsweredOthers().After(began))
+}
+
+func timedOut(err error) bool {
+	return errors.Is(err, errTimeout) || errors.Is(err, context.DeadlineExceeded)
+}
+
+// mayHaveRestarted reports whether there has been a gap in the polls since the last check, and the server has not shown that
+// it hid nothing.
+func (m *member) mayHaveRestarted() bool {
+	return m.sight.mayHaveRestarted() && !m.server.runs.sameStartSince(m.sight.lastPassed())
+}
+
 // watch moves a server into and out of service until ctx ends. It calls checked after each poll.
 func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 	defer checked()
@@ -124,18 +158,15 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 	defer p.setService(m, nil)
 	lastWorked := m.server.created // It may have crashed just before the gateway started.
 	for logged, worked := "nothing", false; ; {
-		rechecked := m.takeSuspicion()
-		var settle func() // tells those that wait
-		if rechecked != nil {
-			settle = sync.OnceFunc(func() { close(rechecked) })
-		}
-		err := p.poll(ctx, m, settle)
+		rechecked, began := m.takeSuspicion(), time.Now()
+		err := p.poll(ctx, m, rechecked)
 		if ctx.Err() != nil {
 			return
 		}
 		// A server that reports its status but gives no token may be full, or busy with one heavy request. If it has
 		// all of this machine's ports, it cannot be asked.
-		works := err == nil || errors.Is(err, errTimeout) || lacksPorts(err) || slices.Contains(busy, refusalIn(err))
+		onlyBusy := m.onlyBusy(err, began)
+		works := err == nil || onlyBusy || errors.Is(err, errTimeout)
 		if works || worked { // A poll can last for minutes, and the server may have failed only at its end.
 			lastWorked = time.Now()
 		}
@@ -146,16 +177,16 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 		// pool's check.
 		down := min(time.Since(lastWorked), time.Since(m.sight.lastCameBack()))
 		m.excused.Store(works || !misconfigured && down < p.config.RestartTime)
-		if err != nil {
+		if !works && !timedOut(err) {
+			m.vetted = time.Time{}
+		}
+		stays := onlyBusy && m.inService.Load() != nil
+		if err != nil && !stays {
 			p.setService(m, nil)
-			if meanwhile := m.takeSuspicion(); meanwhile != nil {
-				close(meanwhile)
-			}
+			m.takeSuspicion().settle(false)
 		}
-		if settle != nil {
-			settle()
-		}
-		if now := fmt.Sprint(err); now != logged {
+		rechecked.settle(err == nil)
+		if now := fmt.Sprint(err); now != logged && !stays {
 			logged = now
 			if err != nil {
 				p.config.Log.Error("an engine is out of service for this profile", "url", m.server.url, "why", err)
@@ -181,9 +212,9 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 // exchange, must give the known answers again. It stays in service meanwhile. Otherwise, any client that can make an
 // exchange fail could take the server away from the other clients.
 //
-// works is nil unless the server is suspect. It may be called early, once the server has given one known answer.
-func (p *Pool) poll(ctx context.Context, m *member, works func()) error {
-	model, suspect := p.config.Model, works != nil
+// rechecked is nil unless the server is suspect. It may be settled early, once the server has given one known answer.
+func (p *Pool) poll(ctx context.Context, m *member, rechecked *recheck) error {
+	model, suspect := p.config.Model, rechecked != nil
 	// SGLang's scheduler stops for 20 ms to tell its flags. They cannot change without a gap, and each known answer asks
 	// too.
 	if m.status.engine == SGLang && !suspect && m.inService.Load() != nil {
@@ -192,20 +223,21 @@ func (p *Pool) poll(ctx context.Context, m *member, works func()) error {
 			return nil
 		}
 	}
-	var st status
-	var err error
 	began := time.Now()
-	if p.config.Unchecked {
-		st, err = m.server.status(ctx, model.Name)
-	} else {
-		st, err = m.server.checkedStatus(ctx, model)
+	st, err := p.statusOf(ctx, m)
+	if timedOut(err) && m.inService.Load() != nil { // It may be this process that has stood still.
+		briefly, cancel := context.WithTimeout(ctx, longestUnseen/2)
+		st, err = p.statusOf(briefly, m)
+		cancel()
 	}
 	m.sight.notePoll(began, err)
 	if err != nil {
 		return err
 	}
 	unchanged := m.inService.Load() != nil && m.status == st
-	m.status = st
+	if m.status != st {
+		m.status, m.vetted = st, time.Time{}
+	}
 	if !unchanged {
 		p.setService(m, nil)
 	} else if !suspect {
@@ -218,7 +250,7 @@ func (p *Pool) poll(ctx context.Context, m *member, works func()) error {
 		return max(0, load.Bytes()-load.Exchanges()*usualChat)
 	}
 	if p.checks() {
-		if err := p.check(ctx, m, t, unchanged, works); err != nil {
+		if err := p.check(ctx, m, t, unchanged, rechecked); err != nil {
 			return Explain(err)
 		}
 	}
@@ -231,22 +263,38 @@ func (p *Pool) poll(ctx context.Context, m *member, works func()) error {
 	return nil
 }
 
-// check vets a server, or only asks for the known answers if it is in service and cannot have restarted since it was
-// vetted.
-func (p *Pool) check(ctx context.Context, m *member, t *target, inService bool, works func()) error {
+func (p *Pool) statusOf(ctx context.Context, m *member) (status, error) {
+	if p.config.Unchecked {
+		return m.server.status(ctx, p.config.Model.Name)
+	}
+	return m.server.checkedStatus(ctx, p.config.Model)
+}
+
+// check vets a server, unless it cannot have restarted since it was vetted. It then only asks for the known answers, or for one
+// short one if the server is coming back from a pause.
+func (p *Pool) check(ctx context.Context, m *member, t *target, inService bool, rechecked *recheck) error {
 	r := replayer(*t)
 	r.replaying = true
-	check := r.Vet
-	if inService && (t.run != "" || !m.sight.mayHaveRestarted()) {
+	check := func(ctx context.Context) (err error) {
+		began := time.Now()
+		if err = r.Vet(ctx); err == nil {
+			m.vetted = began
+		}
+		return err
+	}
+	switch {
+	case inService && (t.run != "" || !m.mayHaveRestarted()):
 		check = func(ctx context.Context) error {
 			for i := range t.model.KnownAnswers {
 				if err := inference.CheckKnownAnswer(ctx, r, t.model, i); err != nil {
 					return err
 				}
-				works()
+				rechecked.settle(true)
 			}
 			return nil
 		}
+	case m.vetted.After(m.sight.lastWrong()) && (t.run != "" || m.server.runs.sameStartSince(m.vetted)):
+		check = func(ctx context.Context) error { return inference.CheckNextKnownAnswer(ctx, r, t.model, 0) }
 	}
 	if !inService {
 		if err := p.fleet.vetting.Acquire(ctx, 1); err != nil {

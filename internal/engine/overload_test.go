@@ -2,9 +2,11 @@ package engine
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,11 +52,56 @@ func offer(t *testing.T, pool *Pool, requests int, gap func() time.Duration) (lo
 
 func TestAServersOverloadIsRefusedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const each = 10 * time.Millisecond
-		pool := withSlots(t, 1, each)
+		const each, burst, target = 10 * time.Millisecond, DefaultTimeout / burstsInTimeout, DefaultTimeout / targetsInTimeout
+		pool, thrice := withSlots(t, 1, each), func() time.Duration { return each / 3 }
+		var onset sync.WaitGroup
+		onset.Go(func() {
+			if longest, _ := offer(t, pool, int(2*burst/thrice()), thrice); longest > burst+target/2 {
+				t.Errorf("at first, an answer took %v", longest)
+			}
+		})
+		time.Sleep(2 * burst)
 		time.AfterFunc(600*time.Millisecond, func() { wantAnswer(t, pool, asking("a modest client", "Hello")) })
-		if longest, refused := offer(t, pool, 300, func() time.Duration { return each / 3 }); longest > time.Second || refused > 200 {
+		if longest, refused := offer(t, pool, 300, thrice); longest > target+5*each || refused > 205 {
 			t.Errorf("an answer took %v, and %d were refused", longest, refused)
+		}
+		onset.Wait()
+	})
+}
+
+// The load is three times the capacity, and swings from one gateway to the other every four seconds.
+func TestTwoGatewaysBothRefuseTheirServersOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots, begun := make(chan struct{}, 16), atomic.Int64{}
+		pools := withServers(t, 2, declared(VLLM), func(w http.ResponseWriter, r *http.Request) {
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			io.WriteString(w, hello)
+			w.(http.Flusher).Flush()
+			time.Sleep(2*time.Second + time.Duration(begun.Add(1)*737%4000)*time.Millisecond)
+			io.WriteString(w, ending("stop", 1))
+		})
+		var refused [2]atomic.Int64
+		together(12*60, func(i int) {
+			time.Sleep(time.Duration(i) * time.Second / 12)
+			gateway, began := i/48%2, time.Now()
+			got := serveOn(t, pools[gateway], asking(fmt.Sprint(i%50), fmt.Sprint(i)), nil).Finish
+			if took := time.Since(began); got == wire.Overloaded && took == 0 {
+				refused[gateway].Add(1)
+			} else if got != wire.Stop || took > 25*time.Second {
+				t.Errorf("got %v after %v", got, took)
+			}
+		})
+		if refused[0].Load() == 0 || refused[1].Load() == 0 {
+			t.Errorf("they refused %d and %d", refused[0].Load(), refused[1].Load())
+		}
+	})
+}
+
+func TestOneKeysOverloadOfASmallServerWaitsUnder25Seconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if longest, _ := offer(t, withStreamingSlots(t, 3), 9*30, func() time.Duration { return time.Second / 9 }); longest > 25*time.Second {
+			t.Errorf("an answer took %v", longest)
 		}
 	})
 }

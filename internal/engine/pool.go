@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/engine/placement"
 	"github.com/tapseal/tapseal/internal/tenant"
@@ -20,8 +21,6 @@ const (
 	// their prompts may hold together. The server queues those for which it has no slot.
 	maxRunning     = 1024
 	maxPromptBytes = 256 << 20
-	// A client with at most fewOwn exchanges on a server is refused only after the others.
-	fewOwn = 4
 	// maxStartDelay is how long [NewPool] waits for the first checks.
 	maxStartDelay = 20 * time.Second
 )
@@ -60,6 +59,7 @@ type Pool struct {
 	candidates   []candidate      // memory for place to use again
 	regular      regular
 	usualLoad    usualLoad
+	shares       room.Shares  // how many exchanges each client has placed
 	firstAnswers [8]time.Time // of its latest new clients, oldest first; see last.go
 	closed       bool
 }
@@ -160,6 +160,8 @@ func (p *Pool) newMember(s *Server, checked func()) *member {
 		server: s, placed: p.fleet.placements.Server(s.url), stop: stop, clients: map[tenant.ID]int{},
 		woken: make(chan struct{}, 1), sight: sight{wanted: make(chan struct{}, 1)},
 	}
+	table, placed := &p.placements, m.placed
+	s.queue.setTell(func() { table.TellAnswering(placed) })
 	m.excused.Store(p.config.RestartTime > 0) // Clients can make the first check outlast maxStartDelay.
 	p.fleet.members.Add(1)
 	go p.watch(ctx, m, checked)

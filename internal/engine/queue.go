@@ -20,13 +20,16 @@ type queue struct {
 	waiting  map[*watchdog]struct{} // those that have had no event yet
 	extended map[*watchdog]struct{} // those that are allowed longer than the timeout
 
-	slowest time.Duration // the longest that the server has taken over readPerTimeout bytes, or 0 until it has read any
-	checked time.Time     // when a check or a replay last had an event
+	slowest  time.Duration // the longest that the server has taken over readPerTimeout bytes, or 0 until it has read any
+	checked  time.Time     // when a check or a replay last had an event
+	answered time.Time     // when a client's request last had one
+	told     time.Time     // when tell was last called
+	tell     func()        // passes that on to other gateways; nil outside a pool
 
 	silentFrom, silentTo time.Time // the span of the polls in a row that it has left unanswered
 	pulse                pulse
-	line                 line
 	shared               sharer
+	lobby                lobby
 	loop                 *Loop // which reads its streams
 }
 
@@ -61,6 +64,18 @@ func (q *queue) lastChecked() time.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.checked
+}
+
+func (q *queue) lastAnswered() time.Time {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.answered
+}
+
+func (q *queue) setTell(tell func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.tell = tell
 }
 
 // A watchdog times one request in a [queue].
@@ -227,6 +242,11 @@ func (w *watchdog) progress() {
 	if !w.ofClient {
 		q.checked = now
 	} else {
+		q.answered = now
+		if q.tell != nil && now.Sub(q.told) >= w.timeout/looksPerTimeout {
+			q.told = now
+			q.tell()
+		}
 		delete(q.extended, w)
 		if !first || w.reading == 0 {
 			return

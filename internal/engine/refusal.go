@@ -31,6 +31,7 @@ type refusal struct {
 	byInput  bool              // every server with the same profile would have stopped at the same point
 	ofOutput bool              // it is about the text that the model gave, so another seed may do better
 	doubtful bool              // it is a 500 in unknown words, so the server may just as well be failing
+	full     bool              // the server has no room now, whoever asks, and another may have
 	ofProxy  bool              // it is not JSON, as all an engine's errors are
 }
 
@@ -189,7 +190,7 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 	case status == http.StatusTooManyRequests && retryAfter != "":
 		return &refusal{reason: overQuota(retryAfter), what: "the engine says that this API key is over its quota", detail: detail}
 	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable && queueIsFull.MatchString(detail):
-		return &refusal{reason: wire.Overloaded, what: "the engine is overloaded", detail: detail}
+		return &refusal{reason: wire.Overloaded, what: "the engine is overloaded", detail: detail, full: true}
 	case status == http.StatusGatewayTimeout: // a proxy has given up before we did
 		return errTimeout
 	case outOfMemory.MatchString(detail):

@@ -14,7 +14,8 @@ import (
 // It is only for servers that do not name their runs (run.go).
 //
 // A pool sees a restart because a poll fails. It misses that if the gateway is paused, or if a proxy holds the poll until the
-// new server is up. So a check counts only while the polls since then have had no gap. After a gap, exchanges wait for a new check.
+// new server is up. So a check counts only while the polls since then have had no gap. After a gap, exchanges wait for a new check,
+// unless the server shows that it has not restarted: see [startHeader].
 //
 // A load balancer can change servers with no gap at all, and a server may be wrong only while it is busy. So the pool also asks
 // for a known answer every few seconds.
@@ -129,6 +130,12 @@ func (s *sight) lastPassed() time.Time {
 	return s.passed
 }
 
+func (s *sight) lastWrong() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.wrong
+}
+
 func (s *sight) lastCameBack() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -180,7 +187,7 @@ func (p *Pool) spotCheck(ctx context.Context, m *member) {
 		}
 		began, was := time.Now(), m.inService.Load()
 		var err error
-		if m.sight.mayHaveRestarted() && (began.After(nextVet) || m.sight.steadySince(lastVet)) {
+		if m.mayHaveRestarted() && (began.After(nextVet) || m.sight.steadySince(lastVet)) {
 			err = inference.Vet(ctx, m.server.Replayer(model), model)
 			if err == nil {
 				lastVet, nextVet = began, time.Now().Add(vetRest*time.Since(began))

@@ -197,7 +197,7 @@ func (s *Server) checkedStatus(ctx context.Context, m *wire.Model) (status, erro
 	switch {
 	case err != nil:
 		return st, err
-	case s.JoinsTokens():
+	case s.JoinsTokens() && dialects[m.Engine].errorOfJoin() == errJoins:
 		return st, errJoins
 	case st.context != m.Context:
 		return st, differs("its context is %d tokens, and that of %s is %d; long answers would end elsewhere", st.context, m.Name, m.Context)

@@ -666,6 +666,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Engines, seen from outside
 
+- [A gateway that was short of processor time refused nothing, and then cut streams](busy-gateway-refused-nothing.md)
+- [An engine that was only full left service](full-engine-left-service.md)
+- [Two gateways hid an engine's overload from each other](two-gateways-hid-an-overload.md)
+- [A server that only refused drew most of the traffic](refusing-server-drew-the-traffic.md)
+- [A pause of 1.5 s stopped a model for over a minute](short-pause-stopped-a-model.md)
 - [A busy SGLang got an honest operator mismatches](busy-sglang-convicted.md)
 - [One flag of llama-server got an honest operator mismatches, after `engine check` had passed](flag-for-earlier-reasoning-convicted.md)
 - [A llama-server with slightly other weights passed for the declared one](checksum-was-not-in-the-profile.md)

@@ -8,6 +8,6 @@
 
 **Fix.** Every dialect does, earlier ones too, since nothing that is sent changes. With a parser, SGLang reports a step's tokens after its text, so noticing the join was too late: a gateway now holds that text for one event. `engine check` provokes a join, by holding up the HTTP process with large malformed bodies.
 
-**Cost.** A stock SGLang is dropped once it is busy. We have [no patch for it](../engine-dialects.md#sglang).
+**Cost.** A stock SGLang loses each answer in which it joins tokens. It was at first [dropped for that](full-engine-left-service.md). We have [no patch for it](../engine-dialects.md#sglang).
 
 **Test.** `TestUnderEveryDialectAJoinedEventIsNeitherServedNorReplayed`, `TestWhatSGLangServedBeforeAJoinReplays` and `TestAJoinIsProvokedInAServerThatLoadAloneWouldNotShow`.

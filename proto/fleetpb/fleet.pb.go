@@ -64,6 +64,7 @@ type News struct {
 	Running       map[uint32]int64       `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`  // from a server to the sender's placement.Load there
 	Crashed       map[uint32]float64     `protobuf:"bytes,3,rep,name=crashed,proto3" json:"crashed,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // from a server that has just crashed to the sender's least trust in a client there
 	Barred        map[uint32]uint32      `protobuf:"bytes,4,rep,name=barred,proto3" json:"barred,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`    // from such a server to the placement.Suspect that may have crashed it
+	Answering     []uint32               `protobuf:"fixed32,5,rep,packed,name=answering,proto3" json:"answering,omitempty"`                                                                  // servers that have just given a token to a client of the sender's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +123,13 @@ func (x *News) GetCrashed() map[uint32]float64 {
 func (x *News) GetBarred() map[uint32]uint32 {
 	if x != nil {
 		return x.Barred
+	}
+	return nil
+}
+
+func (x *News) GetAnswering() []uint32 {
+	if x != nil {
+		return x.Answering
 	}
 	return nil
 }
@@ -252,12 +260,13 @@ const file_proto_fleetpb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x19proto/fleetpb/fleet.proto\x12\rtapseal.fleet\"\n" +
 	"\n" +
-	"\bQuestion\"\xde\x03\n" +
+	"\bQuestion\"\xfc\x03\n" +
 	"\x04News\x127\n" +
 	"\x06placed\x18\x01 \x03(\v2\x1f.tapseal.fleet.News.PlacedEntryR\x06placed\x12:\n" +
 	"\arunning\x18\x02 \x03(\v2 .tapseal.fleet.News.RunningEntryR\arunning\x12:\n" +
 	"\acrashed\x18\x03 \x03(\v2 .tapseal.fleet.News.CrashedEntryR\acrashed\x127\n" +
-	"\x06barred\x18\x04 \x03(\v2\x1f.tapseal.fleet.News.BarredEntryR\x06barred\x1a9\n" +
+	"\x06barred\x18\x04 \x03(\v2\x1f.tapseal.fleet.News.BarredEntryR\x06barred\x12\x1c\n" +
+	"\tanswering\x18\x05 \x03(\aR\tanswering\x1a9\n" +
 	"\vPlacedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\x1a:\n" +

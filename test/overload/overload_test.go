@@ -41,15 +41,20 @@ func start(t *testing.T, prefill time.Duration, oneSlot bool, flags ...string) *
 }
 
 func startVarying(t *testing.T, prefill func() time.Duration, oneSlot bool, flags ...string) *bubble.Cluster {
+	return startWith(t, model.Options{}, func(standIn *model.Engine) gateway.Engines {
+		e := &slowEngine{Engine: standIn, prefill: prefill}
+		return gateway.Engines{Requests: e, Crowded: func() bool { return oneSlot && e.reading.Load() > 0 }}
+	}, flags...)
+}
+
+func startWith(t *testing.T, o model.Options, engines func(*model.Engine) gateway.Engines, flags ...string) *bubble.Cluster {
 	c := bubble.Start(t, append(flags, "--taps=2", "--gateways=1")...)
 	c.Stop("gateway-0")
 	c.Wrap("gateway-0", func(daemon.Role) daemon.Role {
 		return func(ctx context.Context, self *node.Self) error {
-			standIn := model.NewEngine(model.Options{})
+			standIn := model.NewEngine(o)
 			defer standIn.Close()
-			e := &slowEngine{Engine: standIn, prefill: prefill}
-			crowded := func() bool { return oneSlot && e.reading.Load() > 0 }
-			return gateway.Run(ctx, self, gateway.Engines{Requests: e, Crowded: crowded}, standIn.Capacity())
+			return gateway.Run(ctx, self, engines(standIn), standIn.Capacity())
 		}
 	})
 	c.Restart("gateway-0")
@@ -62,13 +67,17 @@ func startVarying(t *testing.T, prefill func() time.Duration, oneSlot bool, flag
 // A result has how long the answers and the refusals took, in rising order.
 type result struct{ answers, refusals []time.Duration }
 
-func send(t *testing.T, c *bubble.Cluster, tap string, rate, seconds int, stream bool) (r result) {
+func send(t *testing.T, c *bubble.Cluster, tap string, rate, seconds int, stream bool) result {
+	return sendBody(t, c, tap, rate, seconds, bubble.Request("hello", 2, stream))
+}
+
+func sendBody(t *testing.T, c *bubble.Cluster, tap string, rate, seconds int, body string) (r result) {
 	var mu sync.Mutex
 	var clients sync.WaitGroup
 	for range rate * seconds {
 		clients.Go(func() {
 			began := time.Now()
-			a := c.Post(tap, bubble.Request("hello", 2, stream))
+			a := c.Post(tap, body)
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
@@ -176,5 +185,41 @@ func TestAnEnginesSlowPrefillIsNoOverload(t *testing.T) {
 		if rise, steady := send(t, c, "tap-0", 100, 3, true), <-done; len(rise.refusals)+len(steady.refusals) > 0 {
 			t.Errorf("%d and %d were refused", len(rise.refusals), len(steady.refusals))
 		}
+	})
+}
+
+// Each round takes a fifth of a second, as if the tokens of the open streams needed that.
+func TestAGatewayThatIsBehindBeginsFewAndItsTapRefusesTheRest(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var behind atomic.Bool
+		c := startWith(t, model.Options{Pace: 50}, func(standIn *model.Engine) gateway.Engines {
+			return gateway.Engines{Requests: standIn, Read: func() {
+				if behind.Load() {
+					time.Sleep(time.Second / 5)
+				}
+			}}
+		})
+		behind.Store(true)
+		long := bubble.Request("hello", 25, true)
+		var onset result
+		var clients sync.WaitGroup
+		clients.Go(func() { onset = sendBody(t, c, "tap-0", 100, 3, long) })
+		time.Sleep(3 * time.Second)
+		var other result
+		clients.Go(func() { other = send(t, c, "tap-1", 3, 3, true) })
+		surge := sendBody(t, c, "tap-0", 100, 3, long)
+		clients.Wait()
+		if len(onset.refusals) == 0 || len(surge.refusals) < 200 || len(surge.answers) < 30 || p99(surge.refusals) > 20*time.Millisecond {
+			t.Fatalf("%d were answered, and the refusals took %v", len(surge.answers), surge.refusals)
+		}
+		if len(other.refusals) > 0 || p99(other.answers) > time.Second {
+			t.Errorf("the other link had %d refused, and its answers took %v", len(other.refusals), other.answers)
+		}
+		behind.Store(false)
+		time.Sleep(time.Second)
+		if after := send(t, c, "tap-0", 100, 1, true); len(after.refusals) > 0 {
+			t.Errorf("%d were refused afterwards", len(after.refusals))
+		}
+		c.WantClean()
 	})
 }

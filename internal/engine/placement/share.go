@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +48,22 @@ func (f *follower) tellPlaced(id ServerID, fingerprints []Fingerprint) {
 		}
 	}
 }
+
+// TellAnswering tells the other gateways that a server has just given a token. One whose slots are all taken looks to them
+// as if it had hung.
+func (t *Table) TellAnswering(s *Server) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for f := range t.followers {
+		f.tell(s, nil)
+		if !slices.Contains(f.unsent.Answering, uint32(s.ID)) {
+			f.unsent.Answering = append(f.unsent.Answering, uint32(s.ID))
+		}
+	}
+}
+
+// AnsweredOthers returns when another gateway last told that of the server.
+func (s *Server) AnsweredOthers() time.Time { return *cmp.Or(s.answered.Load(), new(time.Time)) }
 
 // Tell sends what this gateway has running, and then its placements as it makes them, until ctx ends or send fails.
 func (t *Table) Tell(ctx context.Context, send func(*fleetpb.News) error) error {
@@ -99,6 +117,9 @@ func (t *Table) Hear(receive func() (*fleetpb.News, error)) {
 			s := t.server(ServerID(id))
 			s.running.Add(n - theirs[s])
 			theirs[s] = n
+		}
+		for _, id := range news.Answering {
+			t.server(ServerID(id)).answered.Store(new(time.Now()))
 		}
 		for id, who := range news.Barred {
 			t.server(ServerID(id)).barred.Store(&bar{Suspect(who), time.Now()})

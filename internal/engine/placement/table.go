@@ -20,12 +20,13 @@ type ServerID uint32
 
 // A Server is what all the gateways have running on one server.
 type Server struct {
-	ID      ServerID
-	own     atomic.Int64 // this gateway's share; changed only with Table.mu held
-	running atomic.Int64
-	abused  atomic.Pointer[time.Time] // see [Server.Abused]
-	barred  atomic.Pointer[bar]
-	suspect suspect // guarded by Table.mu
+	ID       ServerID
+	own      atomic.Int64 // this gateway's share; changed only with Table.mu held
+	running  atomic.Int64
+	abused   atomic.Pointer[time.Time] // see [Server.Abused]
+	answered atomic.Pointer[time.Time] // see [Server.AnsweredOthers]
+	barred   atomic.Pointer[bar]
+	suspect  suspect // guarded by Table.mu
 }
 
 // A Load is a number of exchanges times 2^40, plus the bytes of their prompts. So the bytes only break ties.

@@ -80,6 +80,7 @@ func (g *gateway) flushRounds(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		}
+		g.line.rounds.begin(g.rounds.next)
 		r := g.awaitRound(waiting)
 		g.engines.read()
 		var later time.Time
@@ -90,6 +91,7 @@ func (g *gateway) flushRounds(ctx context.Context) {
 			g.flush(due, r)
 			clear(due)
 		}
+		g.line.rounds.end()
 		if waiting || later.IsZero() {
 			gathered.Stop()
 		} else {
