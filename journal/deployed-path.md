@@ -70,6 +70,6 @@ More of their threads waited for a core than any other role's, while six cores w
 
 `tapseal bench --overload` used to send twice a rate to a whole machine. It now starves one role, as the independent tests' scripts did, and gives each of the figures by which overload is judged.
 
-- **Signals, and not control groups,** hold a role to its share: it is stopped for the rest of every 10 ms. That needs no root. The price is that no limit on memory is imposed, and only the peak is reported.
+- **Signals, and not control groups,** hold a role to its share: it is stopped for the rest of every 10 ms, or longer if its share is very small. That needs no root. The price is that no limit on memory is imposed, and only the peak is reported.
 - **Each trial has a new cluster,** also in the search for the capacity, since an overloaded one may not recover.
 - **Useful throughput counts the answers that end** in the surge's second half. Counting those that were admitted would give an unbounded queue full marks.

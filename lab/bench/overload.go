@@ -32,8 +32,8 @@ type Bottleneck struct {
 
 // Bottlenecks has those on offer. Vaults and replicas do little for a token, so their loads have short answers.
 var Bottlenecks = []Bottleneck{
-	{Name: "tap", nodes: "tap-0", share: 0.15, prompts: 1, answers: 1, guess: 30},
-	{Name: "gateway", nodes: "gateway", share: 0.3, prompts: 1, answers: 1, guess: 30},
+	{Name: "tap", nodes: "tap-0", share: 0.15, prompts: 1, answers: 1, guess: 70},
+	{Name: "gateway", nodes: "gateway", share: 0.15, prompts: 1, answers: 1, guess: 70},
 	{Name: "engine", prompts: 1, answers: 1},
 	{Name: "vaults", nodes: "vault", share: 0.15, prompts: 10, answers: 0.02, guess: 100},
 	{Name: "replicas", nodes: "replica", share: 0.1, prompts: 0.05, answers: 0.02, guess: 1000},
@@ -45,8 +45,9 @@ const (
 	engineBatch = 32
 	// calmBefore is how long the modest clients have the cluster to themselves, and usualAfter how long it is watched after the surge.
 	calmBefore, usualAfter = 5 * time.Second, 15 * time.Second
-	// A cluster works normally while it answers everything, and no p99 of delay is above normalDelay.
-	normalDelay = 500 * time.Millisecond
+	// A cluster is normal while it answers everything, and no p99 of delay is above normalDelay. At its capacity it may take fullDelay,
+	// since a busy role gathers more work into each step, and so carries more.
+	normalDelay, fullDelay = 500 * time.Millisecond, time.Second
 	// capacityResolution is the factor to within which a capacity is found.
 	capacityResolution = 1.1
 )
@@ -129,7 +130,7 @@ func (o *Overload) meanAnswer() time.Duration {
 	return time.Duration(o.answers * load.AnswerMean / o.Pace * float64(time.Second))
 }
 
-// Capacity returns the highest rate at which the cluster works normally. That of an engine is known.
+// Capacity returns the highest rate that the cluster carries. That of an engine is known.
 func (o *Overload) Capacity(ctx context.Context) (float64, error) {
 	if o.Name == "engine" {
 		return float64(o.Setup.Engines.Count*engineBatch) / o.meanAnswer().Seconds(), nil
@@ -146,13 +147,13 @@ func (o *Overload) Capacity(ctx context.Context) (float64, error) {
 		defer c.Close()
 		defer func() { err = errors.Join(err, relieve()) }()
 		p := o.heavy(c, rate, time.Time{}, o.Duration/3)
-		p.Warmup, p.Interrupt = time.Second+2*o.meanAnswer(), true
+		p.Warmup, p.Interrupt = max(calmBefore, time.Second+2*o.meanAnswer()), true
 		t, err := c.Run(ctx, p)
 		if err != nil {
 			return false, err
 		}
 		fmt.Fprintf(o.Log, "%s: %v; cores: %s\n", o.Name, t, t.Costs())
-		return t.completed() > 0 && t.Answered() >= 0.99 && t.P99().Worst() <= normalDelay, nil
+		return t.completed() > 0 && t.Answered() >= 0.99 && t.P99().Worst() <= fullDelay, nil
 	})
 }
 
