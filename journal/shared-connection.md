@@ -20,8 +20,6 @@ Nothing depends on it: a request that cannot share takes a connection of its own
 
 Of what is left, 29% is decoding the engine's messages, 24% vLLM's output processor, and 17% its loop over a chat's tokens, with the parsers. The plugin's own code is about 6%.
 
-GATEWAY
-
 ## When it breaks
 
 A broken connection fails hundreds of answers at once, and says nothing about any of them.
@@ -35,7 +33,7 @@ A broken connection fails hundreds of answers at once, and says nothing about an
 The request names the run, so it needs no check first. If that run answers, the request did not crash it: nobody gets a strike, and the answer keeps its one move. If the connection is refused, or another run answers, the server has died.
 Then the error is that of a server which has read the request, so the crash is recorded once, and its suspects are found as before.
 
-It costs each of those answers a pause as long as it had taken, and stock events to its end. A new connection is made no sooner than 2 s later.
+If the server has no room for it just then, the answer moves. A break costs each answer a pause as long as it had taken, and stock events to its end. A new connection is made no sooner than 2 s later.
 
 ## Other choices
 

@@ -34,6 +34,7 @@ type plugged struct {
 	declines int         // the status, if it does
 	wrong    bool        // its compact events have other bits
 	deaf     atomic.Bool // it has stopped reading its shared connections
+	full     atomic.Bool // it refuses clients
 
 	shared, alone, running atomic.Int64 // clients' requests
 	connections            sync.Map     // of *pluggedConn, while they are open
@@ -115,6 +116,9 @@ func (s *plugged) answer(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.Header.Get("Authorization") == "wrong" {
 		w.WriteHeader(http.StatusUnauthorized)
+		return
+	} else if ofClient && s.full.Load() {
+		w.WriteHeader(http.StatusTooManyRequests)
 		return
 	}
 	s.running.Add(1)
@@ -278,6 +282,20 @@ func TestAnAnswerThatHasOutlivedABreakCanStillMove(t *testing.T) {
 		} else {
 			wantDigits(t, got)
 		}
+	})
+}
+
+func TestAnAnswerMovesIfItsServerHasNoRoomForItAfterABreak(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := plug(3)
+		pool := sharingPool(t, servers)
+		time.AfterFunc(answerTime*55/100, func() {
+			for _, s := range servers {
+				s.full.Store(s.running.Load() > 0)
+				s.cut()
+			}
+		})
+		wantDigits(t, serveOn(t, pool, asking("good", "Hello"), nil))
 	})
 }
 

@@ -148,6 +148,7 @@ func (c candidate) generate(ctx context.Context, x *link.Exchange, header http.H
 	s.rewind()
 	err := c.target.generate(ctx, x, header, a)
 	a.hasOutput = a.hasOutput || hadOutput
+	s.dropped = s.dropped || isFull(err) // Others may have taken its place, and then it moves.
 	if neverSent(err) || err == errOtherRun || err == errMayNotBegin || s.differs {
 		return errBroken
 	}
