@@ -90,10 +90,13 @@ func drive(ctx context.Context, s Settings, writers []writer, running servers, h
 	return r, err
 }
 
-// offer appends bursts of records as they fall due, in a Poisson process.
+// offer appends bursts of records as they fall due, in a Poisson process or in rounds.
 func offer(ctx context.Context, s Settings, w writer, flights chan<- flight, start time.Time, until time.Duration) error {
-	gap := func() time.Duration {
-		return time.Duration(rand.ExpFloat64() * float64(s.Writers*s.Burst) / s.Rate * float64(time.Second))
+	after := func(last time.Duration) time.Duration {
+		if s.Round > 0 {
+			return last.Truncate(s.Round) + s.Round + rand.N(s.Spread)
+		}
+		return last + time.Duration(rand.ExpFloat64()*float64(s.Writers*s.Burst)/s.Rate*float64(time.Second))
 	}
 	var records []wire.Record
 	var next, sent time.Duration
@@ -104,7 +107,7 @@ func offer(ctx context.Context, s Settings, w writer, flights chan<- flight, sta
 			f.due, f.each = []time.Duration{next}, flatRecords
 		} else {
 			sleep.Precisely(max(next, sent+s.Linger) - time.Since(start))
-			for sent = time.Since(start); next <= sent; next += gap() {
+			for sent = time.Since(start); next <= sent; next = after(next) {
 				f.due = append(f.due, next)
 			}
 		}

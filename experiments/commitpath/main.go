@@ -33,6 +33,8 @@ type Settings struct {
 	Rate      float64       `default:"40000" help:"Records a second over all writers, open loop; 0 for as many as will go."`
 	Burst     int           `default:"1" help:"Records that arrive together, as those of a frame do."`
 	Linger    time.Duration `help:"Hold records back so that a writer appends at most this often: fixed batching."`
+	Round     time.Duration `help:"Have all writers append once in each such period, as a fleet's links do, and not at random."`
+	Spread    time.Duration `default:"3ms" help:"With --round: the part of the period over which the appends are spread."`
 	Duration  time.Duration `default:"10s" help:"How long to measure, after a warm-up of a fifth as long."`
 	Servers   int           `default:"3" help:"How many servers to start on this machine."`
 	Replicas  []string      `help:"The addresses of the servers."`
