@@ -48,11 +48,11 @@ func (s *Sender) noteLapse(now time.Duration) {
 // A tap signs no more batches while it cannot commit, so such a replica would find it silent. That is right if the tap is cut
 // off from a majority. It is wrong if a majority answers but does not take the records, which a liar can bring about.
 // Asking again also replaces answers that do not count together, because a replica has restarted between them.
+//
+// A tap that has stood still also sends one at once, since it may stand still again before its next record is due.
 func (s *Sender) owesKeepAlive(f *follower, now time.Duration) bool {
-	if !f.idle() || now-f.answeredAt < keepAliveAfter || s.committed == s.signed() {
-		return false
-	}
-	return s.majorityAnswers(now)
+	waits := now-f.answeredAt >= keepAliveAfter && s.committed < s.signed()
+	return f.idle() && (waits || f.neglected) && s.majorityAnswers(now)
 }
 
 // majorityAnswers reports whether a majority of the replicas has answered lately or owes no answer, whatever they said.

@@ -89,6 +89,7 @@ type follower struct {
 	answeredAt time.Duration // when it last answered, whatever it said
 	fenced     bool          // it has said that the lane is fenced
 	warned     bool          // the last batch told it that the lane is exposed
+	neglected  bool          // the tap has stood still since the last batch
 }
 
 // NewSender returns the sender of an empty lane. It signs heads by calling sign.
@@ -183,7 +184,7 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	if f.inFlight == 1 {
 		f.waitingSince = now
 	}
-	f.warned = s.exposed
+	f.warned, f.neglected = s.exposed, false
 	last := len(s.batches) - 1
 	if f.probing {
 		return &pb.Batch{Head: s.batches[last].head, From: s.signed(), Released: s.released, Exposed: s.exposed}
@@ -290,12 +291,16 @@ func (s *Sender) Stalled(i int, now time.Duration) bool {
 // Disconnected notes that the stream to replica i has ended, with whatever was in flight on it.
 func (s *Sender) Disconnected(i int) { s.replicas[i].inFlight, s.replicas[i].probing = 0, true }
 
-// HeldUp notes that the tap's own process has just stood still for some time. Its records have not waited for the replicas then,
-// whose answers may be there to read.
+// HeldUp notes that the tap's own process has just stood still for some time. It has not waited for the replicas then,
+// whose answers may be there to read. They have not heard from it either, so each is owed a message: see owesKeepAlive.
 func (s *Sender) HeldUp(lost, now time.Duration) {
 	s.gathering = min(s.gathering+lost, now)
 	for i := range s.batches {
 		s.batches[i].since = min(s.batches[i].since+lost, now)
+	}
+	for i := range s.replicas {
+		f := &s.replicas[i]
+		f.waitingSince, f.neglected = min(f.waitingSince+lost, now), f.neglected || lost >= keepAliveAfter
 	}
 }
 

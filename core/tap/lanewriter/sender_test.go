@@ -153,3 +153,38 @@ func TestOnlyAcknowledgementsThatAgreeOnIncarnationsCountTogether(t *testing.T) 
 		}
 	}
 }
+
+// The tap may stand still again at any moment, so the replicas must hear from it before its next record is due.
+func TestATapThatHasStoodStillKeepsItsStreamsAndIsHeardAtOnce(t *testing.T) {
+	const replicas, woke = 4, redialAfter + time.Second
+	held := &pb.Ack{Status: pb.Ack_HELD, Size: 1, Incarnations: []uint64{1, 1, 1, 1}}
+	for answering, want := range map[int]int{4: 4, 3: 3, 2: 0} { // A tap that is cut off from a majority must be found silent.
+		s := NewSender(wire.LaneID{Tap: "tap-0", Number: 1}, replicas, func(wire.Statement) {}, DefaultLimits)
+		send := func(now time.Duration) (sent int) {
+			for i := range replicas {
+				for s.Next(i, now) != nil {
+					sent++
+				}
+			}
+			return sent
+		}
+		s.Add([]wire.Record{{Kind: wire.HeartbeatRecord}}, wire.Counters{}, 0)
+		send(0)
+		s.HeldUp(woke-tick, woke)
+		if s.Stalled(0, woke) {
+			t.Error("it gives up a replica whose answer it has yet to read")
+		}
+		for i := range answering {
+			s.Ack(i, held, woke)
+		}
+		if sent := send(woke); sent != want {
+			t.Errorf("with %d replicas answering, it sends %d messages", answering, sent)
+		}
+		for i := range want {
+			s.Ack(i, held, woke)
+		}
+		if send(woke) > 0 || answering < replicas && !s.Stalled(replicas-1, woke+redialAfter) {
+			t.Errorf("with %d replicas answering, it goes on sending, or waits for ever for the others", answering)
+		}
+	}
+}
