@@ -35,14 +35,16 @@ var alarms = make(chan *alarm, 64)
 // usualSlack is the kernel's default timer slack: how late it may end a thread's sleep.
 const usualSlack = 50 * time.Microsecond
 
+// Punctual gives the calling thread the usual timer slack. Whatever runs on a request's path calls it.
+//
+// Nodes are started with a large slack, so that the Go runtime's monitor thread (sysmon) polls less often. Every other
+// thread inherits that, and it also stretches the scheduler's pause of 3 µs before it takes over a goroutine that was just
+// woken. In time every thread gives the large slack up here, except the monitor, which never runs this code.
+func Punctual() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0, 0, 0) }
+
 // withKernelTimer sleeps for d on a timerfd. It returns false if that failed.
 func withKernelTimer(d time.Duration) bool {
-	// Package lab/cluster starts nodes with a large timer slack, so that the Go runtime's monitor thread
-	// (sysmon) polls less often. Every other thread inherits that slack, which also stretches the
-	// scheduler's pauses of a few microseconds. So the calling thread restores the usual slack here. In
-	// time every thread does, except the monitor, which never runs this code.
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0, 0, 0)
-
+	Punctual()
 	var a *alarm
 	select {
 	case a = <-alarms:

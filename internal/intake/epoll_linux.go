@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 )
 
 // An epoller waits in the kernel, on the loop's own thread. Its sockets are taken out of Go's poller, which would
@@ -65,8 +66,8 @@ func (p *epoller) wait(limit time.Duration) []int32 {
 	timeout := 0
 	if limit == forever {
 		timeout = -1
-	} else if limit > 0 { // EpollWait counts whole milliseconds. If these calls fail, the wait is only longer or shorter.
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(maxLinger/20), 0, 0, 0) // The thread may have been started with far more.
+	} else if limit > 0 { // EpollWait counts whole milliseconds. If this fails, the wait is only longer or shorter.
+		sleep.Punctual()
 		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.fd), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(limit))), nil)
 	}
 	n, _ := unix.EpollWait(p.fd, p.events[:], timeout) // fails only if a signal interrupts it

@@ -81,6 +81,7 @@ func (a *acker) drain() {
 // send calls acknowledge, and times it. The caller holds mu, which is released meanwhile.
 func (a *acker) send(acks []queuedAck) {
 	a.mu.Unlock()
+	sleep.Punctual()
 	began := time.Now()
 	a.acknowledge(acks)
 	a.mu.Lock()
