@@ -117,6 +117,7 @@ func (s *Store) runIncarnation(running context.Context) error {
 		// A longer interval means that this process was paused, which must not count as a tap's silence.
 		inc.addUptime(min(now.Sub(last), 4*tick))
 		last = now
+		inc.logStore.SetLevel(s.self.Level())
 		return inc.measureSpace()
 	})
 	repeat(tick, func() error { return s.maintain(ctx, inc) })

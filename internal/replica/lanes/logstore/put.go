@@ -50,7 +50,7 @@ func (s *Store) Append(head *wire.Head, from uint64, records []byte) (Outcome, e
 		return Outcome{}, ErrFenced
 	}
 	run := RecordRange{From: from, Records: records}
-	if l.trusts(head, from) {
+	if s.trusts(l, head, from) {
 		defer l.noteEarlier(l.Head)
 		return s.put(l, head, run)
 	}

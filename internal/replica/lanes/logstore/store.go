@@ -24,6 +24,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -72,6 +73,8 @@ type Store struct {
 	journal *journal // nil while load replays the entries on the disk
 
 	openedAs wire.Hash // see OpenedAs
+
+	pastLevel1 atomic.Bool // see SetLevel
 
 	snapshotting sleep.Mutex
 	written      wire.Hash // the digest of the last snapshot; guarded by snapshotting

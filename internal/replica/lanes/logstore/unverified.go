@@ -3,6 +3,7 @@ package logstore
 import (
 	"slices"
 
+	"github.com/tapseal/tapseal/core/build"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
@@ -14,17 +15,26 @@ import (
 // If a head turns out to be unsigned, the lane goes back to the last that is signed. Only a tap that breaks the
 // protocol can thus lose acknowledged records, and such a tap could as well release text without any.
 
-// maxUnverified is how many heads in a row may be taken on trust.
-const maxUnverified = 32
+const (
+	// maxUnverified is how many heads in a row may be taken on trust. No honest tap sends so many before the replica's watch
+	// over the lanes has verified one, off the request's path. Otherwise every busy lane would fall due in the same round.
+	maxUnverified = 128
+	// level1Unverified is as many as a release of level 1 looks back over, when it replays the journal.
+	level1Unverified = 32
+)
+
+// SetLevel tells the store the accord's level. Until then it writes only what level 1 can read.
+func (s *Store) SetLevel(level build.Level) { s.pastLevel1.Store(level > 1) }
 
 // A Verifier returns nil if a head is signed by its lane's tap.
 type Verifier func(*wire.Head) error
 
 // trusts reports whether a batch may be taken before its head is verified. It must simply continue a lane that has
 // a signed head to go back to.
-func (l *lane) trusts(head *wire.Head, from uint64) bool {
+func (s *Store) trusts(l *lane, head *wire.Head, from uint64) bool {
+	inRow := len(l.earlier) < level1Unverified || len(l.earlier) < maxUnverified && s.pastLevel1.Load()
 	continues := from == l.Head.Size && from == l.tree.Size() && from < head.Size
-	return continues && from > 0 && from >= l.Pruned && len(l.earlier) < maxUnverified && !l.suspect
+	return continues && from > 0 && from >= l.Pruned && inRow && !l.suspect
 }
 
 // noteEarlier notes the head that an unverified one has just replaced, if one has.

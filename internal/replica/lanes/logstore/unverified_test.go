@@ -50,6 +50,27 @@ func TestFewHeadsAreVerifiedButEveryOneThatIsShown(t *testing.T) {
 	}
 }
 
+func TestFromLevelTwoALongerRunOfHeadsIsTrustedAndStillTakenBack(t *testing.T) {
+	for _, crash := range []bool{false, true} {
+		d, s, w := begun(t, 1)
+		s.SetLevel(2)
+		good := *w.head()
+		w.forges = true
+		for range maxUnverified {
+			must(t, w.commit(s, 1))
+		}
+		if err := w.commit(s, 1); !errors.Is(err, ErrBadRecords) {
+			t.Errorf("one more gave %v", err)
+		}
+		if crash {
+			s = open(t, d)
+		}
+		if state, tree := s.Lane(w.lane); state.Head != good || tree.Size() != good.Size {
+			t.Errorf("crash %v: the head is at %d of %d", crash, state.Head.Size, tree.Size())
+		}
+	}
+}
+
 func TestAGlanceShowsOnlyVerifiedHeadsAndCatchesUpOnceTheLaneRests(t *testing.T) {
 	_, s, w := begun(t, 1)
 	first := *w.head()
