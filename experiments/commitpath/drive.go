@@ -111,6 +111,9 @@ func offer(ctx context.Context, s Settings, w writer, flights chan<- flight, sta
 				f.due = append(f.due, next)
 			}
 		}
+		if s.Round > 0 { // or all lanes would fill their tiles in the same round
+			f.each = 1 + rand.N(2*s.Burst-1)
+		}
 		records = records[:0]
 		for range len(f.due) * f.each {
 			r := wire.Record{Kind: wire.ExchangeRecord, Finish: wire.Stop, Size: 844}
