@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/threads"
 	"github.com/tapseal/tapseal/internal/intake"
 )
 
@@ -29,24 +30,32 @@ const (
 // waiting to another goroutine. Each batch is then in the first sync that begins after it has come.
 //
 // It does the same after a busy pass, and for as long as that goroutine finds more to do. With dozens of busy links, reading
-// and answering would fill one thread, and each pass would grow until it took several syncs' time. See journal/many-links.md.
+// and answering would fill one thread, and each pass would grow until it took several syncs' time. Answering them takes about
+// as long as a sync, so the next sync does not wait for that either. See journal/many-links.md.
 type acker struct {
-	acknowledge func([]queuedAck) // syncs, and sends
+	sync   func([]queuedAck) (settled int) // waits for one sync, which settles the first and perhaps more
+	answer func([]queuedAck)
 
-	mu     sync.Mutex
-	slowAt time.Time // when a call of acknowledge was last slow
-	queue  []queuedAck
-	bytes  int          // of the queue's batches
-	oldest time.Time    // when the first batch came that drain has yet to answer; zero unless drain is running
-	taken  sleep.Signal // given when the queue is emptied
+	mu        sync.Mutex
+	slowAt    time.Time   // when a sync was last slow
+	queue     []queuedAck // await a sync
+	bytes     int         // of the queue's batches
+	oldest    time.Time   // when the first batch came that drain has yet to sync; zero unless it is syncing
+	synced    []queuedAck // await their answers
+	answering bool
+	taken     sleep.Signal // given when queue or synced is emptied
 }
 
 // commit has some batches acknowledged, after all those that it was given before. It does not keep the slice.
 func (a *acker) commit(acks []queuedAck) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.oldest.IsZero() && time.Since(a.slowAt) > slowSpell && len(acks) < busyPass {
-		a.send(acks)
+	if a.oldest.IsZero() && !a.answering && time.Since(a.slowAt) > slowSpell && len(acks) < busyPass {
+		for len(acks) > 0 {
+			n := a.timeSync(acks)
+			a.unlocked(func() { a.answer(acks[:n]) })
+			acks = acks[n:]
+		}
 		return
 	}
 	if a.oldest.IsZero() {
@@ -57,7 +66,7 @@ func (a *acker) commit(acks []queuedAck) {
 	for _, ack := range acks {
 		a.bytes += ack.bytes
 	}
-	for len(a.queue) >= maxQueuedAcks || a.bytes >= maxQueuedBytes {
+	for len(a.queue)+len(a.synced) >= maxQueuedAcks || a.bytes >= maxQueuedBytes {
 		taken := a.taken.Next()
 		a.mu.Unlock()
 		<-taken
@@ -65,29 +74,45 @@ func (a *acker) commit(acks []queuedAck) {
 	}
 }
 
-// drain acknowledges what is queued, until nothing is.
+// drain syncs what is queued, and leaves what has come meanwhile to a successor. It then answers, unless a predecessor
+// is still doing so.
 func (a *acker) drain() {
+	threads.Behind() // Reading, syncing and answering each keep one, and the replica has other work too.
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for len(a.queue) > 0 {
-		acks := a.queue
-		a.queue, a.bytes, a.oldest = nil, 0, acks[0].since
-		a.taken.Broadcast()
-		a.send(acks)
+	acks := a.queue
+	a.queue, a.bytes = nil, 0
+	a.taken.Broadcast()
+	n := a.timeSync(acks)
+	a.synced, a.queue, a.oldest = append(a.synced, acks[:n]...), append(acks[n:], a.queue...), time.Time{}
+	if len(a.queue) > 0 {
+		a.oldest = a.queue[0].since
+		go a.drain()
 	}
-	a.oldest = time.Time{}
+	for !a.answering && len(a.synced) > 0 {
+		acks, a.synced, a.answering = a.synced, nil, true
+		a.taken.Broadcast()
+		a.unlocked(func() { a.answer(acks) })
+		a.answering = false
+	}
 }
 
-// send calls acknowledge, and times it. The caller holds mu, which is released meanwhile.
-func (a *acker) send(acks []queuedAck) {
-	a.mu.Unlock()
+// timeSync syncs, and notes if that was slow. The caller holds mu.
+func (a *acker) timeSync(acks []queuedAck) (settled int) {
 	sleep.Punctual()
 	began := time.Now()
-	a.acknowledge(acks)
-	a.mu.Lock()
+	a.unlocked(func() { settled = a.sync(acks) })
 	if time.Since(began) >= slowSync {
 		a.slowAt = time.Now()
 	}
+	return settled
+}
+
+// unlocked releases mu for a call.
+func (a *acker) unlocked(do func()) {
+	a.mu.Unlock()
+	defer a.mu.Lock()
+	do()
 }
 
 // behind returns the longest that a queued batch has been waiting for its answer. Its tap may have been waiting too.

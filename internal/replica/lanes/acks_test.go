@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,8 +64,7 @@ func TestTheReaderGoesOnDuringABusyPassesSyncAndAcknowledgementsKeepTheirOrder(t
 	synctest.Test(t, func(t *testing.T) {
 		const each = time.Millisecond
 		var sent []uint64
-		a := acker{acknowledge: func(acks []queuedAck) {
-			time.Sleep(each)
+		a := acker{sync: func(acks []queuedAck) int { time.Sleep(each); return len(acks) }, answer: func(acks []queuedAck) {
 			for _, ack := range acks {
 				sent = append(sent, ack.change)
 			}
@@ -85,6 +85,48 @@ func TestTheReaderGoesOnDuringABusyPassesSyncAndAcknowledgementsKeepTheirOrder(t
 		time.Sleep(3 * each)
 		if waited := pass(1); waited != each || len(sent) != int(next) || !slices.IsSorted(sent) {
 			t.Errorf("afterwards it waited %v, and these were sent: %v", waited, sent)
+		}
+	})
+}
+
+func TestASyncWaitsForNoAnswersAndNoAnswerOvertakesItsSyncOrAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each, passes = time.Millisecond, 5
+		var synced atomic.Uint64
+		sent := make(chan uint64, passes*busyPass)
+		a := acker{
+			sync: func(acks []queuedAck) int {
+				time.Sleep(each)
+				synced.Store(acks[len(acks)-1].change)
+				return len(acks)
+			},
+			answer: func(acks []queuedAck) {
+				if last := acks[len(acks)-1].change; last > synced.Load() {
+					t.Errorf("change %d is answered before its sync", last)
+				}
+				time.Sleep(time.Duration(2*len(acks)) * each)
+				for _, ack := range acks {
+					sent <- ack.change
+				}
+			},
+		}
+		var next uint64
+		for _, size := range [passes]int{busyPass, 1, busyPass, 1, 1} {
+			acks := make([]queuedAck, size)
+			for i := range acks {
+				next++
+				acks[i] = queuedAck{since: time.Now(), change: next}
+			}
+			a.commit(acks)
+			time.Sleep(each + each/2)
+			if synced.Load() != next {
+				t.Errorf("change %d is not synced", next)
+			}
+		}
+		for want := range next {
+			if got := <-sent; got != want+1 {
+				t.Errorf("answer %d is for change %d", want+1, got)
+			}
 		}
 	})
 }

@@ -146,7 +146,7 @@ func NewStore(self *node.Self, hooks Hooks) *Store {
 		limits: defaultLimits, Hooks: hooks, me: slices.Index(names, self.Name), replicas: len(names),
 		accord: self.Accord, disk: nodedisk.Of(self, folder), log: self.Log, behind: make(chan struct{}, 1),
 	}}
-	s.acks.acknowledge = s.acknowledge
+	s.acks.sync, s.acks.answer = syncBatches, s.acknowledge
 	s.batches = intake.New(s.commitBatches)
 	s.batches.Wary = true
 	s.notReady.Store(&errCheckingDisk)

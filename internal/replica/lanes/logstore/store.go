@@ -329,3 +329,11 @@ func (s *Store) Changes() uint64 { return s.journal.count() }
 
 // SyncTo is like [Store.Sync], but waits for no later change than the given one.
 func (s *Store) SyncTo(change uint64) error { return s.journal.syncTo(change) }
+
+// AwaitsSync reports whether [Store.SyncTo] would wait.
+func (s *Store) AwaitsSync(change uint64) bool {
+	j := s.journal
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.err == nil && j.synced < change
+}
