@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"strconv"
 	"strings"
@@ -468,11 +469,12 @@ func TestStreamsThatWereResetKeepNothingOfTheirBodies(t *testing.T) {
 		flood.WriteRSTStream(id, http2.ErrCodeCancel)
 	}
 	heap := func() int64 {
-		var m runtime.MemStats
 		runtime.GC()
 		runtime.GC() // which empties the pools
-		runtime.ReadMemStats(&m)
-		return int64(m.HeapAlloc)
+
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}} // without the garbage that the server has made since
+		metrics.Read(live)
+		return int64(live[0].Value.Uint64())
 	}
 	before := heap()
 	for range 10 {
