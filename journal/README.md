@@ -98,7 +98,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [slowest-hundredth](slowest-hundredth.md) | What do the slowest 1% wait for, at 40,000 a second? | Collections, and bursts that fill the machine; busy nodes collect less often, and a busy reader takes no breaks |
 | [tap-window](tap-window.md) | What keeps frames from piling up in front of a tap that is behind? | The gateway holds text back, which then joins into fewer pieces |
 | [tap-overload](tap-overload.md) | How does a tap refuse what it has no processor time for, and leave a sick gateway? | By how long requests wait for its loop, and by how long they take to begin |
-| [one-queue](one-queue.md) | What should replace the five controllers of overload? | A design: one kind of queue, as long as its oldest request's pace allows |
+| [one-queue](one-queue.md) | What replaced the five controllers of overload? | One kind of queue, as long as its oldest request's pace allows |
 | [admission](admission.md) | How does a tap refuse overload with no setting, and leave room in a flood? | By the predicted wait, once a moving queue has grown; links take turns; whoever holds most loses a place |
 | [arrears](arrears.md) | How is a slow second told from a surge, and what collapses on 32 cores? | By the link's shortfall; the gateway sheds a surge's first requests; the machine is full at 26 cores |
 | [pushes](pushes.md) | Why did an idle cluster take a core? | Polling; calls are now held until there is news, which saves nearly half |

@@ -1,25 +1,22 @@
 # One queue for overload
 
-**This is a design. Only its rule for a queue's length has been tried, and only in a simulation.**
+This entry has the queue, and its use in the tap. [Busy gateways and engines](busy-gateway.md) use it too.
 
 ## The problem
 
-Independent tests left twenty scripts of overload. Busy vaults were taken for dead, a full engine left service, a gateway behind a real engine refused nothing, and a tap under a release schedule answered nothing.
+Independent tests left twenty scripts of overload. A tap refused late, and under a release schedule never. Its handshakes waited for 20 s, and one key could take a link's whole quota.
 
-Five controllers each guess at overload from delays: `backlog.Queue`, `backlog/unread.go`, the handshakes' debt, `gateway/line.go` and `engine/line.go`. Most of their code tells a pause from a surge, and while it decides, nobody is refused. One of them serves only the stand-in.
-Beside them, timeouts for silence count a peer's backlog, and the node's own, as death.
+Five controllers each guessed at overload from delays. Most of their code told a pause from a surge, and while it decided, nobody was refused. The tap's real queue was unread bytes in sockets, which have no length.
 
-We give up one aim, that a pause of a second costs no 429. The rest then needs one rule.
+We gave up one aim, that a slow second costs no 429.
 
 ## The rule for a queue's length
 
-A queue holds the requests that were admitted and have not begun. It has one setting, its *target* wait.
+`backlog.Queue` counts what was admitted and has not begun. It has two settings: a *target* wait, and the longer one that a *burst* may cause.
 
-1. Its pace is how many have left since the oldest joined, over that time. The server has been busy for all of it, so this is its capacity. The pace is known once the oldest has waited for half a target.
-2. As many may wait as that pace clears in three targets. For one target after a refusal, it is as many as it clears in one.
-3. Sixteen may always wait. There is also a fixed most, from the memory budget, which is the only limit while the pace is not known.
-
-So a burst is queued, a lasting surge is held to one target, and nothing is remembered for longer than that. There is no timer.
+1. Its pace is how much has begun since the oldest joined, over that time. The server had work for all of it, so this is its capacity. The pace is known once the oldest has waited for a target.
+2. As much may wait as that pace clears in a burst. While the queue keeps refusing, it is as much as it clears in a target.
+3. Sixteen may always wait.
 
 `go run ./queues` in `experiments` has five candidates, with random arrivals and service. These are for a link that begins 300 requests a second, with a target of 100 ms. A burst is 150 ms of work at once, on a link that is under half busy.
 
@@ -31,58 +28,76 @@ So a burst is queued, a lasting surge is held to one target, and nothing is reme
 | That, only once the oldest has waited two targets | 166 | 1,950 | 0 | 0 | 3.6% |
 | **The pace of the oldest** | **165** | **550** | **0** | **0** | **3.9%** |
 
-All keep the server busy throughout. The chosen rule refuses nobody from two targets after the surge's end. At 20,000 a second it settles at 104 ms, with a longest wait of 412, where the fixed length refuses a fifth of the bursts' load. An engine that begins four a second, with a target of 5 s, settles at 9 s, with a longest wait of 21 s against 119 for halving.
+All keep the server busy throughout. The last rule refuses nobody from two targets after the surge's end. At 20,000 a second it settles at 104 ms, with a longest wait of 412, where the fixed length refuses a fifth of the bursts' load. An engine that begins four a second, with a target of 5 s, settles at 9 s, with a longest wait of 21 s against 119 for halving.
 
 **Wrong guesses.** We expected feedback on the least wait to win, as in CoDel. But it learns only when a late request leaves, and by then ten times as many have joined. The count of the last target is quick, but takes a quiet server for a slow one.
 
-**Not simulated:** fairness, the cost of refusing, retries, several gateways on one engine, and requests of unequal cost. Each figure is one seed.
+### What the first simulation missed
 
-## Where the queues are
+It had a steady server close by. Each of these came from a scene in `queue_test.go`, or from reasoning that then became one.
 
-| Queue | A request joins | It leaves | Target | Beyond the limit |
+| The case | With the plain rule | The change |
+|---|---|---|
+| A hiccup | Nothing has begun, so the pace is 0, and a standstill of half a target refuses everybody | An unusual standstill of up to 2 s counts as a quarter of a target |
+| A gateway that reports every 50 ms | With all standstills discounted so, the first refusal at three times the capacity came after 0.96 s, and p99 was 1.7 s | A gap counts fully if it is at most twice the recent ones |
+| A distant server | A queue shorter than the round trip lowers the pace, and so itself. At 150 ms it kept 14% of the capacity | The allowed wait is at least the wait of a request that joined a short queue |
+| A server that recovers | Its short queue never waits for a target, so the old pace would stand for ever | While refusing, the pace may rise at any time |
+| A steep onset | Far more than a burst gets in before the pace is known. Refusing those by their age made refusals take 0.97 s at p99 | The oldest are refused at once, until one burst is left: 0.19 s |
+| A modest client at the onset | The queue is already over twice its limit, so it was refused too | It has room beyond whatever the surge has left |
+| Uneven keys, most of which are modest | With room for two bursts, they kept the queue that long: 1.5 to 2 s in the tap at p99 | Their room is one more target: 0.8 s, on a saturated machine |
+
+One change was dropped. Clients that have too few connections can keep a queue just under a burst, and wait at their own end. Refusing once a queue had not shrunk for a second mended that in the simulation.
+It gained nothing in two real runs, which the last row's fault confounded, and it would refuse a batch job that only keeps its workers busy.
+
+## The tap's queues
+
+| Queue | Joins | Leaves | Target, burst | Beyond the limit |
 |---|---|---|---|---|
-| Handshakes | At accept | When its first message has been handled | 250 ms | The connection is closed, before any TLS |
-| The tap, one for each gateway | When its head has been read | When the gateway has begun it | 50 ms | 429 |
-| A gateway, over all its links | When it is received | When the reading loop hands it to a server's queue | 50 ms | `overloaded`, and the tap tries another gateway |
-| Each engine server | When it is placed | At its first event | A twelfth of `--engine-timeout` | Another server, and then 429 |
-| Large writes, counted in bytes | When a large prompt is admitted | When the vaults confirm it | 500 ms | 429, for large prompts only |
+| Handshakes | With its first message | At its turn | 250 ms, 1.5 s | The connection is closed |
+| Starts | When its body has been read | When it is parsed | 50 ms, 500 ms | 429, from the head |
+| One for each gateway | When it is sent | When the gateway has begun it | The same | The same |
 
-**The tap reads heads before it starts anything.** Today its real queue is unread bytes in sockets, which have no length. A loop must therefore spend its time in a fixed order: commits and releases, then heads and refusals, then admitted requests, then handshakes. Each has a least share.
+**A loop reads before it starts anything.** Every request goes through the queue of starts, so there is no second path for overload. A connection that has had a refusal is read with the heavy ones, so health checks and modest clients pass it.
 
-**A busy stage passes its state back by not taking more.** A gateway begins requests only in its reading loop's round, after the tokens of that round. So a gateway that is short of processor time begins fewer, its taps' queues grow, and they refuse. A tap likewise starts requests only after its frames. No node needs to measure its own lateness to refuse.
+**Answers come first.** Starting is a small part of a stream's cost, so a tap that was full of streams would still start everything. While a write or a gateway's frames have waited for 100 ms, it starts only one request in 50 ms. The queue then fills, and refuses.
 
-**Gateways that share a server** each see the pace of their own requests there. That is their share of its capacity, and their own oldest has waited behind everybody's. So each reaches the same wait with no need to talk, and one that has just joined is held to sixteen.
+**Refusing gets about half of the process.** If a refusal costs a share *c* of a request, useful throughput at *L* times capacity is (1 − *cL*) / (1 − *c*). For short requests *c* is a fifth or more, so not every one can be refused promptly.
+We first gave starts a sixth of the loop. Under streams the loop itself then got one slice in each round of the scheduler, and refusals took 0.2 to 1.9 s at the median. Now reading gets as much time as all the process's other work, in slices of up to half of its last break. They take 0.1 to 0.17 s, on 0.15 of a core.
 
-**Under a release schedule** the decision is the same, and only the refusal's bytes wait for a tick.
+**Handshakes** get a quarter of each thread while requests wait. Three things went wrong first:
+
+- Closing a connection only after reading its first message cost so much that connections waited 2.6 s to be accepted. A refusing tap now closes at accept, if a TLS message has come. A health check in the clear is never closed.
+- A step's time was capped at 1 ms, which on a fifth of a core made a quarter into everything.
+- With a break after every step, a full tap made one step in each round of the scheduler. The longest handshake of the benchmark took 2.9 s, and takes 1.1 s with a break after 4 ms. Giving handshakes half of a thread did not help.
+
+Large requests take their turns from the same type, by address. A 429 no longer shortens its connection's life, since that only turned refusals into handshakes. So behind a balancer, clients leave an overloaded tap within four minutes, where it was 20 s.
+
+**Under a release schedule** the decision is the same. The refusal waits for a tick, and is counted as an error. Each tick that passes while a request waits to start is counted as a wait, since the operator could keep the tap busy.
 
 ## Fairness
 
-`places.rival` already says whether a client holds far less than another. Every queue, the quota and `--max-rate` use that one answer: a modest client may join a queue of twice the limit, and is taken first, and the last quarter of each bucket is only for such clients. At a gateway the clients are the links.
+A client is modest if it holds under half as much as the holder of a typical unit: Σn² / Σn. That needs no search for the largest, and unlike "another holds an eighth" it also protects a small client beside fifty floods. An address ranks above a key, which anybody can make up.
+The tap counts each client's recent calls, refused or not, and its open ones. Open calls alone would miss a flood that is being refused.
 
-## Busy is not dead
-
-A peer is dead when a call to it is open, and it has moved no byte for the timeout, on any of its connections, by a clock that stands still while this node is not running. Only that fails `/health`, takes a server out of service, or is charged to the operator.
-A 429 or a 503 before the first event is a full queue. It counts as a request that waits there for one target, so a server that only refuses gets almost no traffic.
+| Limit | A modest client |
+|---|---|
+| A queue | May join one of up to twice the length. Among starts, modest and other clients take turns |
+| A gateway's capacity | Has an eighth more |
+| `--max-rate` | May borrow up to one burst, which the others repay |
+| The quota | May fill up to three quarters of a bucket, in place of half. Beyond that, such clients share a sixteenth of the link's requests |
 
 ## What was admitted is finished
 
-A request is charged at admission, by `core/room`'s rule, for its prompt, its renewals, and the output that its client's answers have lately had. The charge does not age while it is open, and is corrected at its end. That holds for the vaults, the replicas and the link's quota.
-If room runs out all the same, the answers of the client that holds most are cut.
+The quota expects open answers to go on at their present rate for 30 s, but no further than their limits on tokens.
+Neither would do alone. Agents ask for 32,000 tokens and use 300, and a burst of short answers has a high rate. The design's estimate, the client's recent answers, knows nothing of a first burst.
 
-Memory is one more store under that rule. Its size is half of the machine's or the control group's limit, and it replaces the constants for bodies, answers, frames and unparsed input.
+The replicas' room is still charged for an answer only at its end. Charging the limit would refuse every request that sets none, once the replicas have no room beyond the ordinary.
 
-## What refusing may cost
+## Memory
 
-If a refusal costs a share *c* of a request, useful throughput at *L* times capacity is (1 − *cL*) / (1 − *c*). So 85% at twice needs *c* under 0.13, and 60% at ten times needs it under 0.043.
-A refusal costs about a fifth of a short request. That would give 75% at twice, and nothing at five times. So for short requests the aim cannot be met by answering every one. Refusals get at most 35% of a loop, and beyond that the connections of the heaviest address are not read.
-For streams of 200 tokens, *c* should be about 0.02, and all can be answered. A refused upload is reset once its response is out, and is not read. A 429 no longer shortens its connection's life, since that only turns refusals into handshakes.
+A node's memory is the least that its machine and its control groups allow. A tap gives a quarter of it to open requests, and an eighth each to bodies and to long answers. It allows one call for each 128 KiB, and one connection for each 32 KiB. The former constants remain as upper limits, since gateways and vaults are sized for them.
+These are shares, and not one account: frames that wait for the replicas keep their own limit of 64 MiB for each gateway. Every node has the collector work harder from four fifths of its memory.
 
-## What goes, and in which order
+## Results
 
-1. The stand-in moves behind the engine adapter, so that tests see the deployed path. `gateway/line.go` goes.
-2. The queue replaces `engine/line.go`, `backlog.Queue`'s arrears and tightening, and `trend.go`. `lag.go` stays, since it chooses among gateways.
-3. Heads are read apart from starts. `unread.go`, the handshakes' debt and `refusedTenure` go.
-4. Silence is measured by progress, for vaults, engines and gateways.
-5. Charges move to admission, and memory gets its budget.
-
-The operator can choose nothing new by this. It could always refuse, and a tap counts those refusals as before.
+The tap's code grew by 77 lines, where we had meant it to shrink. The queue is as large as what it replaced there, and fairness, foresight and memory are new.

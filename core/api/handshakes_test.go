@@ -14,7 +14,7 @@ func (t *turns) step(l line, busy bool) bool {
 		return false
 	}
 	time.Sleep(time.Millisecond)
-	t.end(map[bool]time.Duration{false: shortestBreak, true: 3 * time.Millisecond}[busy])
+	t.end(time.Millisecond, busy)
 	return true
 }
 

@@ -337,7 +337,7 @@ func (c *http1Conn) dismiss() {
 // isIdle reports whether nothing is under way in either direction, as far as the kernel knows.
 func (c *http1Conn) isIdle() bool {
 	return !c.finished && c.stream == nil && len(c.unread)+c.coming == 0 && !c.held && !c.hasInput() &&
-		!c.socket.hasUnread() && !c.socket.isBehind(0)
+		c.socket.peek() < 0 && !c.socket.isBehind(0)
 }
 
 // end does not end TLS in the middle of a response, which a client of HTTP/1.0 would then take for whole.

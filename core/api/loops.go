@@ -134,11 +134,18 @@ func (k *crew) takeBreak() {
 // work gives turns for a slice. If the queues run out first, it returns false, and the caller is no longer a loop.
 func (k *crew) work(w *scratch) (unfinished bool) {
 	defer w.finish()
-	began := time.Now()
-	w.now = began
+	began, lasts := time.Now(), slice
 	if k.late != nil {
-		k.starts.held.Store(k.late())
+		late := k.late()
+		k.mu.Lock()
+		k.starts.held = late
+		k.starts.account(w.now.Sub(began))
+		if k.starts.Refusing(began) { // Refusals must not wait behind all the streams that fill the process.
+			lasts = min(max(slice, began.Sub(w.now)/2), tolerableLag)
+		}
+		k.mu.Unlock()
 	}
+	w.now = began
 	e, first, stays := k.next(began)
 	for turns := time.Duration(1); e.conn != nil; turns++ {
 		e.conn.lock(w)
@@ -152,10 +159,9 @@ func (k *crew) work(w *scratch) (unfinished bool) {
 		}
 		e.conn.unlock()
 		now := time.Now()
-		// A longer turn has probably waited for the processor. On a fake clock turns take no time, and the queues alternate.
-		k.account(e, first, max(min(now.Sub(w.now), 4*slice), 1), now.Sub(began)/turns)
+		k.account(e, first, max(now.Sub(w.now), 1), now.Sub(began)/turns) // On a fake clock turns take no time, and the queues alternate.
 		w.now = now
-		if now.Sub(began) >= slice {
+		if now.Sub(began) >= lasts || now.Sub(began) >= slice && e.stream != nil {
 			return true
 		}
 		e, first, stays = k.next(now)
@@ -171,16 +177,16 @@ func (k *crew) work(w *scratch) (unfinished bool) {
 func (k *crew) account(e entry, first bool, took, usual time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	switch q := &k.starts; {
-	case e.stream != nil:
-		q.owed = max(q.owed, 0) - readsPerStart*took
-	case first:
-		k.ahead, q.owed = k.ahead+took, min(q.owed+took, slice)
-	default:
-		k.ahead, q.owed = k.ahead-took, min(q.owed+took, slice)
+	lead := min(took, 4*slice) // A longer turn has probably waited for the processor.
+	if e.stream != nil {
+		lead, took = 0, -readsPerStart*took
+	} else if !first {
+		lead = -lead
 	}
+	k.ahead += lead
+	k.starts.account(took)
 	ahead := k.len() - 1
-	if !k.starts.held.Load() {
+	if !k.starts.held {
 		ahead += k.starts.Len()
 	}
 	if usual*time.Duration(ahead) > 2*slice*time.Duration(k.running) && k.running < maxLoops() {
@@ -195,7 +201,7 @@ func (k *crew) next(now time.Time) (_ entry, first, stays bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	switch {
-	case (k.len() == 0 || k.starts.owed > 0) && k.starts.due(now):
+	case k.starts.due(now, k.len() > 0):
 		return k.starts.pop(now), false, true
 	case k.len() == 0 && k.running == 1 && k.starts.Len() > 0:
 		return entry{}, false, true

@@ -18,6 +18,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -88,6 +89,8 @@ type Options struct {
 	MaxBody   func() int // bytes in a request, under the terms in force; it must not block; default [wire.MaxBody]
 	MaxTokens int        // in an answer; default [wire.MaxTokens]
 
+	// Memory is the process's limit. The next four take their defaults from it, up to those given here.
+	Memory        int64
 	MaxConns      int           // the most open connections; default: see maxConns
 	MaxCalls      int           // the most requests being uploaded or answered at once; default 32,768
 	MaxBytes      int64         // held of their bodies, and again of answers, beyond 32 KiB each; default 512 MiB
@@ -152,10 +155,11 @@ type server struct {
 func newServer(backend Backend, o Options) *server {
 	o.Writers = cmp.Or(o.Writers, new(Writers))
 	o.MaxTokens = cmp.Or(o.MaxTokens, openai.MaxTokens)
-	o.MaxConns = cmp.Or(o.MaxConns, maxConns())
-	o.MaxCalls = cmp.Or(o.MaxCalls, wire.MaxOpenCalls)
-	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
-	o.MaxOpenBytes = cmp.Or(o.MaxOpenBytes, wire.MaxOpenBytes)
+	budget := cmp.Or(o.Memory, math.MaxInt64)
+	o.MaxConns = cmp.Or(o.MaxConns, int(min(int64(maxConns()), budget/(32<<10))))
+	o.MaxCalls = cmp.Or(o.MaxCalls, int(min(wire.MaxOpenCalls, budget/(4*smallBody))))
+	o.MaxBytes = cmp.Or(o.MaxBytes, min(512<<20, budget/8))
+	o.MaxOpenBytes = cmp.Or(o.MaxOpenBytes, min(wire.MaxOpenBytes, budget/4))
 	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
 	if o.MaxBody == nil {
 		o.MaxBody = func() int { return wire.MaxBody }
@@ -191,9 +195,9 @@ func newServer(backend Backend, o Options) *server {
 	o.Metrics.Gauge("http_client_addresses", "Addresses that those requests come from. A balancer that hides its clients is one.",
 		monitor.Of(s.callPlaces.addresses.Load))
 	o.Metrics.Gauge("http_large_body_bytes", "Bytes that large requests hold.", monitor.Of(s.bytes.Load))
-	o.Metrics.Gauge("http_open_body_bytes", "Bytes of open large requests. Near 4 GiB, more get 429.",
+	o.Metrics.Gauge("http_open_body_bytes", "Bytes of open large requests. Near a quarter of the memory, or 4 GiB, more get 429.",
 		monitor.Of(s.openBytes.Load))
-	o.Metrics.Gauge("http_long_answer_bytes", "Bytes that long answers hold. Near 512 MiB, they are cut.", monitor.Of(s.answerBytes.Load))
+	o.Metrics.Gauge("http_long_answer_bytes", "Bytes that long answers hold. Near an eighth of the memory, or 512 MiB, they are cut.", monitor.Of(s.answerBytes.Load))
 	o.Metrics.Gauge("http_unwritten_replies", "Connections with output that waits for a writer.", monitor.Of(s.Writers.waiting))
 	o.Metrics.Counter("http_missing_proxy_headers_total", "Connections from --proxy-protocol-from that were closed for lack of a PROXY header.",
 		monitor.Of(s.unproxied.Load))

@@ -72,7 +72,8 @@ func (s *server) newConn(accepted net.Conn) *conn {
 	socket.MayWait = func(since, moved time.Time) bool { return len(socket.openCalls()) > 0 && s.mayWait(since, moved) }
 	socket.place = place{client: client{addressOf(peer), 1}, socket: socket}
 	var lost *place
-	ok := s.conns.Add(1) <= withLeaving(s.MaxConns) && !socket.wasReset()
+	ok := s.conns.Add(1) <= withLeaving(s.MaxConns) && !socket.wasReset() &&
+		(socket.proxied || !s.handshakes.refuses(socket.place.address) || socket.peek() != tlsHandshake)
 	if ok {
 		ok, lost = s.connPlaces.take(&socket.place)
 	}
@@ -160,13 +161,11 @@ func (s *socket) readStep() error {
 // endStep ends the step of a handshake, if one has begun.
 func (s *socket) endStep() {
 	if !s.stepBegan.IsZero() {
-		rest := shortestBreak
+		took := min(time.Since(s.stepBegan), tolerableLag)
 		if s.abandoned { // Those must leave as fast as they are accepted.
-			rest = 0
-		} else if s.server.readers.crowded() {
-			rest = 3 * min(time.Since(s.stepBegan), slice) // Any more is probably a wait for the processor.
+			took = 0
 		}
-		s.server.handshakes.end(rest)
+		s.server.handshakes.end(took, s.server.readers.crowded())
 		s.stepBegan = time.Time{}
 	}
 }
@@ -213,12 +212,15 @@ func (s *socket) wasReset() bool {
 	})
 }
 
-// hasUnread reports whether the kernel holds bytes from the client.
-func (s *socket) hasUnread() bool {
-	return s.ask(func(fd int) bool {
-		n, _, _ := syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK)
-		return n > 0
-	})
+const tlsHandshake = 22 // the first byte of one
+
+// peek returns the next byte that the kernel holds from the client, or -1.
+func (s *socket) peek() int {
+	var b [1]byte
+	if s.ask(func(fd int) bool { n, _, _ := syscall.Recvfrom(fd, b[:], syscall.MSG_PEEK); return n > 0 }) {
+		return int(b[0])
+	}
+	return -1
 }
 
 // refuseIfGone is a [tls.Config.GetConfigForClient], which runs just before the costly part of a handshake. It ends one whose

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/backlog"
@@ -21,7 +20,7 @@ const (
 	// LateAnswer is for how long output may wait for the server, before that holds requests back.
 	LateAnswer = 100 * time.Millisecond
 
-	readsPerStart = 5 // how many times as long as starting a loop may spend on reading and refusing
+	readsPerStart = 3 // see [starts.account]
 )
 
 // starts is that queue. Its crew's lock guards it.
@@ -29,14 +28,23 @@ type starts struct {
 	backlog.Queue
 	lines [2]queue // of ordinary clients' requests and of modest ones', which take turns
 	turn  int
-	owed  time.Duration // of their share of the loops' time
-	held  atomic.Bool   // answers are late
+	owed  time.Duration // what reading has had beyond its share
+	held  bool          // answers are late
 	last  time.Time     // when one was started
 }
 
-// due reports whether a request may be started.
-func (q *starts) due(now time.Time) bool {
-	return q.lines[0].len()+q.lines[1].len() > 0 && (!q.held.Load() || now.Sub(q.last) >= TargetWait)
+// due reports whether a request is to be started now, given whether there is something to read. One in TargetWait always is.
+func (q *starts) due(now time.Time, unread bool) bool {
+	if !unread {
+		q.owed = 0
+	}
+	return q.lines[0].len()+q.lines[1].len() > 0 && (!q.held && (!unread || q.owed > 0) || now.Sub(q.last) >= TargetWait)
+}
+
+// account adds time that was spent on reading. While that is never done, it gets as much as all the process's other work, and
+// readsPerStart times as much as starting. So refusals are prompt while that costs at most about half of the capacity.
+func (q *starts) account(reading time.Duration) {
+	q.owed = min(max(q.owed+reading, -TargetWait), TargetWait)
 }
 
 func (q *starts) pop(now time.Time) entry {
@@ -44,7 +52,7 @@ func (q *starts) pop(now time.Time) entry {
 		q.turn = 1 - q.turn
 	}
 	e := q.lines[q.turn].pop()
-	if st := e.stream; st.dropped || q.Overdue(now, e.since) {
+	if st := e.stream; st.dropped || q.Overdue(now, st.modesty) {
 		st.dropped = true
 		q.Drop(st.ticket)
 	} else {
@@ -59,7 +67,7 @@ func (k *crew) queueStart(st *stream, now time.Time) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	to := &k.starts.lines[min(st.modesty, 1)]
-	st.ticket, to.entries = k.starts.Join(now, 1), append(to.entries, entry{st.conn, now, st})
+	st.ticket, to.entries = k.starts.Join(now, 1), append(to.entries, entry{conn: st.conn, stream: st})
 }
 
 // dropStart notes that a stream has closed while it waited.

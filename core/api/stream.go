@@ -146,7 +146,7 @@ func (st *stream) startAside(c *conn, body []byte) {
 		if !turns.begin(line{st.place.address, true}, st.gone) {
 			return
 		}
-		defer turns.end(0)
+		defer turns.end(0, false)
 		threads.BeforeLongTask()
 	}
 	select {

@@ -4,9 +4,11 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/backlog"
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/sleep"
 )
 
@@ -15,7 +17,7 @@ import (
 //
 //   - Addresses take turns, so that one which floods the server keeps neither probes nor a balancer's checks waiting.
 //   - The first steps of handshakes are a [backlog.Queue]. A connection that finds it full is closed, which costs next to nothing.
-//   - After each step of a handshake there is a break. While requests are waiting, they get only a quarter of each thread.
+//   - After four slices of handshakes there is a break. While requests are waiting, they get only a quarter of each thread.
 //     Clients whose answers are late open more connections, which would make the answers later still.
 
 // A loop parses a request, or writes a part of a response, of up to largestStep bytes. That takes a few milliseconds at worst.
@@ -24,7 +26,8 @@ const largestStep = 256 << 10
 
 // turns is safe for concurrent use.
 type turns struct {
-	threads int // of the process's, for each step that may run
+	threads  int          // of the process's, for each step that may run
+	unbroken atomic.Int64 // how long handshakes have run since the last break
 
 	mu      sync.Mutex
 	running int
@@ -45,21 +48,22 @@ type line struct {
 }
 
 type step struct {
-	turn   chan bool
-	joined time.Time
-	ticket backlog.Ticket // stands for nothing, if it was admitted
+	turn    chan bool
+	modesty room.Modesty
+	ticket  backlog.Ticket // stands for nothing, if it was admitted
 }
 
 // begin waits for a turn, after which the caller must call end. It returns false if the step gets none, or gone is closed first.
 func (t *turns) begin(l line, gone <-chan struct{}) bool {
-	s := step{turn: make(chan bool, 1), joined: time.Now(), ticket: math.MaxUint64}
+	s, now := step{turn: make(chan bool, 1), modesty: room.ModestGroup, ticket: math.MaxUint64}, time.Now()
 	t.mu.Lock()
 	if !l.admitted {
-		if t.first.Full(s.joined, t.demand.note(s.joined, client{address: l.address}, nil)) {
+		s.modesty = t.demand.note(now, client{address: l.address}, nil)
+		if t.first.Full(now, s.modesty) {
 			t.mu.Unlock()
 			return false
 		}
-		s.ticket = t.first.Join(s.joined, 1)
+		s.ticket = t.first.Join(now, 1)
 	}
 	if t.waiting[l] == nil {
 		t.lines = append(t.lines, l)
@@ -71,9 +75,17 @@ func (t *turns) begin(l line, gone <-chan struct{}) bool {
 	case runs := <-s.turn:
 		return runs
 	case <-gone:
-		go func() { <-s.turn; t.end(0) }() // Only an admitted step can go, and that always gets its turn.
+		go func() { <-s.turn; t.end(0, false) }() // Only an admitted step can go, and that always gets its turn.
 		return false
 	}
+}
+
+// refuses is for a connection that has just been accepted, which is the cheapest time to close it.
+func (t *turns) refuses(address uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	return t.first.Refusing(now) && t.first.Full(now, t.demand.note(now, client{address: address}, nil))
 }
 
 // giveTurns lets steps run while there are threads for them. The caller holds t.mu.
@@ -81,7 +93,7 @@ func (t *turns) giveTurns() {
 	for now := time.Now(); len(t.lines) > 0 && t.threads*t.running < runtime.GOMAXPROCS(0); {
 		l, waiting := t.lines[0], t.waiting[t.lines[0]]
 		s := waiting[0]
-		runs := l.admitted || !t.first.Overdue(now, s.joined)
+		runs := !t.first.Overdue(now, s.modesty)
 		if runs {
 			t.running++
 			t.first.Begin(now, s.ticket)
@@ -97,9 +109,15 @@ func (t *turns) giveTurns() {
 	}
 }
 
-// end ends a turn, after a rest.
-func (t *turns) end(rest time.Duration) {
-	sleep.Precisely(rest)
+// end ends a turn, after any break that is due. took is 0 unless it was a handshake's. crowded says whether requests are waiting.
+func (t *turns) end(took time.Duration, crowded bool) {
+	if t.unbroken.Add(int64(took)) >= int64(4*slice) {
+		rest := 3 * time.Duration(t.unbroken.Swap(0))
+		if !crowded {
+			rest = shortestBreak
+		}
+		sleep.Precisely(rest)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.running--

@@ -34,10 +34,11 @@ type Queue struct {
 	moved    time.Time     // when one last began, or joined an empty queue
 	worked   time.Duration // what clock returned then
 	beat     time.Duration // the longest recent gap between beginnings, for a server that works in batches
+	sample   time.Duration // the latest wait that says something of the next
 	distance time.Duration // what it takes with no wait, as for the news to come back
 	pace     float64       // weight in a nanosecond; infinite if that is not known
 	refusing time.Time     // until then
-	surge    int           // the least weight since that began
+	surge    int           // the weight when anybody was last let in, less what has left since
 }
 
 // A Ticket stands for a place in a queue. The first is 0, and each is one more than the last.
@@ -58,10 +59,11 @@ func (q *Queue) clock(now time.Time) time.Duration {
 	return q.worked + max(min(gap, max(q.Target/4, 2*q.beat)), gap-longestPause)
 }
 
-// Full reports whether a newcomer should be refused. A modest client may join a queue of up to twice the length of a burst, or of
-// what the surge has left, so that it is the others who are.
+// Full reports whether a newcomer should be refused. Modest clients have room beyond the limit, and beyond what a surge has left, so
+// that it is the others who are.
 func (q *Queue) Full(now time.Time, m room.Modesty) bool {
 	if q.length < Few {
+		q.surge = q.weight
 		return false
 	}
 	oldest, wait := &q.entries[0], q.Burst
@@ -77,15 +79,13 @@ func (q *Queue) Full(now time.Time, m room.Modesty) bool {
 	default:
 		q.pace = math.Inf(1)
 	}
-	if !q.Refusing(now) || q.weight < q.surge {
-		q.surge = q.weight
-	}
 	if float64(q.weight) < q.limit(wait) {
+		q.surge = q.weight
 		return false
 	}
 	q.refusing = now.Add(q.Burst)
-	more := 1 + float64(m)/2
-	return float64(q.length) >= more*Few && (m == room.Ordinary || float64(q.weight) >= more*max(q.limit(q.Burst), float64(q.surge)))
+	limit := max(q.limit(q.Target), float64(Few*q.weight/q.length))
+	return m == room.Ordinary || float64(q.weight) >= max(float64(q.surge), limit)+limit*float64(m)/2
 }
 
 // limit returns the weight that the server clears in some time, or in a little more than its distance.
@@ -96,10 +96,10 @@ func (q *Queue) limit(wait time.Duration) float64 {
 // Refusing reports whether the queue has just been found full, and so is being kept short.
 func (q *Queue) Refusing(now time.Time) bool { return now.Before(q.refusing) }
 
-// Overdue reports whether work that joined at some time should be refused after all, by an owner that still can. A sudden surge
-// brings in far too much before the pace is known.
-func (q *Queue) Overdue(now, joined time.Time) bool {
-	return q.Refusing(now) && now.Sub(joined) > q.Burst+2*q.Target
+// Overdue reports whether a client's work should be refused after all, by an owner that still can, since more than a burst is waiting.
+// A sudden surge brings in that much before the pace is known.
+func (q *Queue) Overdue(now time.Time, m room.Modesty) bool {
+	return m == room.Ordinary && q.Refusing(now) && q.length > 2*Few && float64(q.weight) > q.limit(q.Burst+q.Target)
 }
 
 // Join adds work of some weight, such as 1 for a request, or its bytes. It does so even if the queue is full.
@@ -107,7 +107,7 @@ func (q *Queue) Join(now time.Time, weight int) Ticket {
 	if q.length == 0 {
 		q.moved = now
 	}
-	q.entries = append(q.entries, entry{joined: now, worked: q.clock(now), begun: q.begun, weight: weight, short: q.length < Few})
+	q.entries = append(q.entries, entry{joined: now, worked: q.clock(now), begun: q.begun, weight: weight, short: q.length == 0 || q.length < Few && q.Refusing(now)})
 	q.length, q.weight = q.length+1, q.weight+weight
 	return q.first + Ticket(len(q.entries)-1)
 }
@@ -118,9 +118,11 @@ func (q *Queue) Begin(now time.Time, t Ticket) {
 		if worked := q.clock(now); now.After(q.moved) {
 			q.worked, q.moved, q.beat = worked, now, max(min(worked-q.worked, q.Burst), q.beat-q.beat/8)
 		}
-		if took := now.Sub(e.joined); e.short || took < q.distance {
-			q.distance = min(took, q.Burst)
+		took := min(now.Sub(e.joined), q.Burst)
+		if e.short { // One may have met a pause.
+			q.distance, q.sample = cmp.Or(q.sample, took), took
 		}
+		q.distance = min(q.distance, took)
 		q.begun += e.weight
 		q.Drop(t)
 	}
@@ -129,7 +131,7 @@ func (q *Queue) Begin(now time.Time, t Ticket) {
 // Drop takes out work that was cancelled or has failed, which says nothing of the pace. It does nothing if that has left already.
 func (q *Queue) Drop(t Ticket) {
 	if e := q.find(t); e != nil {
-		e.gone, q.length, q.weight = true, q.length-1, q.weight-e.weight
+		e.gone, q.length, q.weight, q.surge = true, q.length-1, q.weight-e.weight, q.surge-e.weight
 	}
 	for len(q.entries) > 0 && q.entries[0].gone {
 		q.entries, q.first = q.entries[1:], q.first+1

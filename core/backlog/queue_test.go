@@ -24,9 +24,10 @@ type scene struct {
 	distance       int // how long a report takes
 	serverPause    int // these come every five seconds
 	arrivalsPause  int
-	burst          int     // so much work at once
-	slowed         float64 // the share of its capacity that the server keeps in its pause
-	surgeEnds      int     // after which the load is 0.5
+	burst          int          // so much work at once
+	slowed         float64      // the share of its capacity that the server keeps in its pause
+	modesty        room.Modesty // of all that load
+	surgeEnds      int          // after which the load is 0.5
 }
 
 type outcome struct {
@@ -49,7 +50,7 @@ func (s scene) run() (o outcome) {
 			next -= float64(s.burst) / s.load
 		}
 		for ; next <= float64(ms) && into >= s.arrivalsPause; next += 1000 * random.ExpFloat64() / s.capacity / s.load {
-			if q.Full(now, room.Ordinary) {
+			if q.Full(now, s.modesty) {
 				o.firstRefusal, o.lastRefusal = cmp.Or(o.firstRefusal, ms), ms
 				continue
 			}
@@ -101,6 +102,14 @@ func TestADistantServerIsKeptBusy(t *testing.T) {
 func TestAServerThatHasRecoveredIsNotHeldToItsOldPace(t *testing.T) {
 	s := scene{capacity: 5000, load: 3, reportEvery: 2, distance: 10, serverPause: 1000, slowed: 0.01}
 	if o := s.run(); o.answered < 0.78 {
+		t.Errorf("got %+v", o)
+	}
+}
+
+// That happens beside a few large clients.
+func TestModestClientsThatOverloadAServerTogetherWaitLittleLonger(t *testing.T) {
+	s := scene{capacity: 5000, load: 3, reportEvery: 4, modesty: room.ModestGroup}
+	if o := s.run(); o.p90 > 110 || o.answered < 0.99 {
 		t.Errorf("got %+v", o)
 	}
 }

@@ -111,7 +111,8 @@ func (f Flags) Serve(ctx context.Context, self *node.Self, pages http.Handler, r
 	}
 	self.RPC.Bind, self.Drain, self.Linger, self.Balanced = f.Listen, f.Drain, f.Linger, f.Balanced
 	sleep.SetPhase(phaseOf(self))
-	go adjustHeadroom(ctx, self.Node().Role)
+	self.Memory = int64(min(memoryLimit(os.DirFS("/")), 1<<62))
+	go adjustHeadroom(ctx, self.Node().Role, self.Memory)
 	go func() {
 		if awaitCorrectedClock(ctx, time.Now) {
 			self.Log.Warn("the clock was centuries ahead and has been put right, so this node starts again")

@@ -27,6 +27,7 @@ const (
 	// and all of it plus maxExtraHeadroom bytes. Other nodes always have the upper limit.
 	collectEvery     = time.Second
 	maxExtraHeadroom = 48 << 20
+	maxBodyHeadroom  = 192 << 20 // for what the collector need not scan, such as large bodies, which cost it nothing
 
 	// A collection delays every request that it overlaps, so a busy tap or gateway should collect only every few seconds. It gets
 	// perObject bytes for each object beyond busyObjects that it allocates in a second. Large bodies are few objects, and so get none.
@@ -37,15 +38,17 @@ const (
 )
 
 // adjustHeadroom keeps setting the collector's percentage until ctx ends, unless the environment sets it.
-func adjustHeadroom(ctx context.Context, role wire.Role) {
+func adjustHeadroom(ctx context.Context, role wire.Role, memory int64) {
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memory/5*4)) // Near that, garbage is collected sooner.
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:objects"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:objects"},
+		{Name: "/gc/scan/heap:bytes"}}
 	var bytes, objects growth
 	var room float64
 	if role == wire.Tap || role == wire.Gateway {
-		room = memoryLimit(os.DirFS("/")) / 4
+		room = float64(memory / 4)
 	}
 	for current, running := 100, true; running; running = sleep.Beat(ctx, sleep.Tick) {
 		metrics.Read(samples)
@@ -53,7 +56,8 @@ func adjustHeadroom(ctx context.Context, role wire.Role) {
 		if role != wire.Tap {
 			rate = math.Inf(1)
 		}
-		next := gcPercent(rate, objects.next(samples[3].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), room)
+		stacks := samples[2].Value.Uint64()
+		next := gcPercent(rate, objects.next(samples[3].Value.Uint64()), float64(samples[1].Value.Uint64()+stacks), float64(samples[4].Value.Uint64()+stacks), room)
 		// A change stops the world for a moment, so a small one is not worth making.
 		if 4*next > 5*current || 5*next < 4*current {
 			debug.SetGCPercent(next)
@@ -94,8 +98,8 @@ func (g *growth) next(total uint64) (rate float64) {
 
 // gcPercent returns the GOGC for a node that allocates rate bytes and so many objects a second, and has inUse bytes of heap and stacks.
 // Being busy never takes it beyond room bytes.
-func gcPercent(rate, objects, inUse, room float64) int {
+func gcPercent(rate, objects, inUse, scanned, room float64) int {
 	inUse = max(inUse, minHeap)
-	headroom := min(max(rate*collectEvery.Seconds(), inUse/2), inUse+maxExtraHeadroom)
+	headroom := min(max(rate*collectEvery.Seconds(), inUse/2), min(inUse, max(scanned+maxBodyHeadroom, inUse/10))+maxExtraHeadroom)
 	return int(100 * max(headroom, min((objects-busyObjects)*perObject, maxBusyHeadroom, room-inUse)) / inUse)
 }

@@ -18,7 +18,7 @@ func TestHeadroomFollowsTheRateOfAllocationWithinLimits(t *testing.T) {
 		"flat out":                    {1000 * mb, 8 * mb, 700},
 		"flat out, with a large heap": {9000 * mb, 480 * mb, 110},
 	} {
-		if got := gcPercent(c.rate, 0, c.inUse, math.Inf(1)); got != c.want {
+		if got := gcPercent(c.rate, 0, c.inUse, c.inUse, math.Inf(1)); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}
@@ -35,7 +35,7 @@ func TestOnlyANodeThatAllocatesManyObjectsGetsMoreHeadroom(t *testing.T) {
 		"a busy tap":   {100 * mb, 360_000, 661},
 		"a flood":      {1000 * mb, 1e7, 800},
 	} {
-		if got := gcPercent(c.rate, c.objects, 64*mb, math.Inf(1)); got != c.want {
+		if got := gcPercent(c.rate, c.objects, 64*mb, 64*mb, math.Inf(1)); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}
@@ -44,7 +44,7 @@ func TestOnlyANodeThatAllocatesManyObjectsGetsMoreHeadroom(t *testing.T) {
 func TestBeingBusyTakesANodeNoFurtherThanItsRoom(t *testing.T) {
 	const mb = 1 << 20
 	for room, want := range map[float64]int{0: 175, 128 * mb: 175, 256 * mb: 300, 1024 * mb: 800} {
-		if got := gcPercent(math.Inf(1), 1e7, 64*mb, room); got != want {
+		if got := gcPercent(math.Inf(1), 1e7, 64*mb, 64*mb, room); got != want {
 			t.Errorf("with room for %.0f MB: got %d, want %d", room/mb, got, want)
 		}
 	}
@@ -68,6 +68,15 @@ func TestTheMemoryLimitIsTheLeastOfTheMachineAndTheControlGroups(t *testing.T) {
 		}
 		if got := memoryLimit(root); got != c.want {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestLargeBodiesAddLittleHeadroom(t *testing.T) {
+	const mb = 1 << 20
+	for scanned, want := range map[float64]int{0: 23, 256 * mb: 48, 1000 * mb: 104} {
+		if got := gcPercent(math.Inf(1), 0, 1024*mb, scanned, 0); got != want {
+			t.Errorf("with %.0f MB to scan: got %d, want %d", scanned/mb, got, want)
 		}
 	}
 }

@@ -38,6 +38,7 @@ type Self struct {
 	RPC      *rpc.Endpoint // its connections to other nodes
 	Drain    time.Duration // how long exchanges in progress may continue once the node is asked to stop
 	Linger   time.Duration // how much of Drain a tap serves even if it is idle
+	Memory   int64         // the most that its machine and its control groups allow, or 0 if that is not known
 	Balanced *bool         // whether it then closes its port; nil lets it judge by its clients
 
 	// BeforeRaise, if set, is called before the node adopts terms that raise a level. An error ends [Self.Current].

@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -15,18 +18,27 @@ import (
 // burstShare is the part of an epoch's quota that may be used at once. The rest is spread evenly over the epoch.
 const burstShare = 0.1
 
+// The open answers are expected to go on at their present rate for foresight, but only until their limits, at bytesPerToken.
+const (
+	foresight, flowSpan = 30 * time.Second, 250 * time.Millisecond
+	bytesPerToken       = 8
+)
+
 // quotaRecheck is how often a frame that waits for the quota asks again.
 const quotaRecheck = 5 * time.Millisecond
 
 // A quota is a leaky bucket for requests and another for padded bytes. It is safe for concurrent use. Its zero value,
 // like that of an accord with no declared volume, limits nothing.
 //
-// The tap refuses new requests once a bucket is half full, which leaves the other half for the answers that are open. Those
+// The tap refuses new requests once a bucket is half full, with what the open answers are expected to add. Modest clients may fill
+// three quarters, and beyond that still have a sixteenth of the link's requests. The rest is for the answers that are open. Those
 // could be made arbitrarily long, so a frame also waits until there is room for it. A frame that is larger than a bucket
 // waits until the link has been idle for long enough to have earned the rest. So in any period the link records at most a
 // full bucket and what drains meanwhile, unless a single frame is larger than that. Honest gateways divide such frames.
 type quota struct {
 	accord atomic.Pointer[wire.Accord] // for which the buckets were sized
+	tokens atomic.Int64                // the sum of the open answers' limits
+	spare  rate.Limiter                // that sixteenth
 
 	mu      sync.Mutex
 	buckets [2]bucket // by wire.Basis
@@ -38,6 +50,7 @@ type bucket struct {
 	size      float64
 	level     float64 // below zero, how much more would have drained since it ran empty
 	perSecond float64 // how fast it drains
+	flow      float64 // and how fast it has filled, over about a flowSpan
 }
 
 // sizeQuota sizes the quota for every epoch that may begin before the next check of the seals has ended.
@@ -55,11 +68,11 @@ func (t *tap) sizeQuota() {
 
 // withinQuota reports whether the quota has room for a new answer. An amendment counts at once, since it may apply
 // before the next check of the seals.
-func (t *tap) withinQuota(now time.Time) bool {
+func (t *tap) withinQuota(now time.Time, m room.Modesty) bool {
 	if t.quota.accord.Load() != t.self.Accord() {
 		t.sizeQuota()
 	}
-	return t.quota.admitsRequest(now)
+	return t.quota.admitsRequest(now, m)
 }
 
 // set sizes the buckets. last is the latest published seal, or nil. open is the open epoch, or a far one if that is not
@@ -80,6 +93,9 @@ func (q *quota) set(a *wire.Accord, tap string, last *wire.Seal, open uint64) {
 		allowed := a.At(open+1).LinkQuota(policy, tap, wire.Basis(by), last)
 		b.size, b.perSecond = burstShare*allowed, (1-burstShare)*allowed/policy.Epoch.Seconds()
 	}
+	spare := max(q.buckets[wire.ByRequest].perSecond/16, 1)
+	q.spare.SetLimit(rate.Limit(spare))
+	q.spare.SetBurst(int(spare))
 }
 
 // add counts what the tap has recorded. It returns the level of the fuller bucket, as a share of its size.
@@ -105,12 +121,15 @@ func (q *quota) takeFrame(now time.Time, t wire.Totals) bool {
 	return true
 }
 
-// admitsRequest reports whether there is room for a new answer. There is none while a frame waits.
-func (q *quota) admitsRequest(now time.Time) bool {
+// admitsRequest reports whether there is room for a new answer. There is only the spare while a frame waits.
+func (q *quota) admitsRequest(now time.Time, m room.Modesty) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.drain(now)
-	return q.fill(wire.Totals{}) <= 0.5 && now.Sub(q.held) > 2*quotaRecheck
+	b, most := &q.buckets[wire.ByByte], 0.5+float64(m)/8
+	expected := min((b.flow-b.perSecond)*foresight.Seconds(), float64(bytesPerToken*q.tokens.Load()))
+	fits := q.fill(wire.Totals{}) <= most && max(b.level, 0)+expected <= most*b.size && now.Sub(q.held) > 2*quotaRecheck
+	return fits || m != room.Ordinary && q.spare.AllowN(now, 1)
 }
 
 // drain brings the levels up to date. The caller holds q.mu.
@@ -118,7 +137,8 @@ func (q *quota) drain(now time.Time) {
 	if elapsed := now.Sub(q.drained); elapsed > 0 {
 		q.drained = now
 		for by := range q.buckets {
-			q.buckets[by].level -= q.buckets[by].perSecond * elapsed.Seconds()
+			b := &q.buckets[by]
+			b.level, b.flow = b.level-b.perSecond*elapsed.Seconds(), b.flow*max(1-float64(elapsed)/float64(flowSpan), 0)
 		}
 	}
 }
@@ -128,7 +148,7 @@ func (q *quota) fill(t wire.Totals) (fullness float64) {
 	for by, amount := range amounts(t) {
 		if b := &q.buckets[by]; b.size > 0 {
 			if amount > 0 {
-				b.level = max(0, b.level) + amount
+				b.level, b.flow = max(0, b.level)+amount, b.flow+amount/flowSpan.Seconds()
 			}
 			fullness = max(fullness, b.level/b.size)
 		}

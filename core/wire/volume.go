@@ -20,11 +20,6 @@ func (p Policy) DeclaresVolume() bool { return p.VolumeRequests > 0 }
 // one of the inspection's nodes keeps the links in service for longer.
 const maxSampleMultiple = 64
 
-// LongestSampled returns the length of an epoch up to which its samples grow in proportion.
-func (p Policy) LongestSampled() time.Duration {
-	return min(p.Epoch.Duration, math.MaxInt64/maxSampleMultiple) * maxSampleMultiple
-}
-
 // SampleCount returns how many samples the epoch gets: those of its answers, of its credit, and of its orders.
 func (s *Seal) SampleCount(a *Accord) int {
 	n := s.answerSamples(a) + s.creditSamples(a)

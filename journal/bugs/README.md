@@ -748,6 +748,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The tap's server: overload and drains
 
+- [An overloaded tap refused late, or never, and stayed down afterwards](tap-guesses-at-overload.md)
+- [One key took a link's whole quota or rate, and a burst of long streams closed the link](one-key-takes-the-quota.md)
+- [A tap's limits on memory ignored its machine](memory-limits-ignore-the-machine.md)
 - [Closing a connection reset its last answer](closing-resets-its-answer.md)
 - [An orderly restart cut the downloads that HAProxy still held](restart-cuts-what-haproxy-holds.md)
 - [A drain did not wait for a balancer whose address was not private](drain-ignores-a-balancer-at-a-public-address.md)

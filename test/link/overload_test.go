@@ -175,3 +175,25 @@ func TestWithNoRateSetAnOverloadIsRefusedBeforeClientsTimeOut(t *testing.T) {
 		}
 	})
 }
+
+// The operator might have caused a refusal, so it still waits for a tick, and is counted.
+func TestUnderAScheduleAnOverloadIsRefusedUnreadAtATickAndCounted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withSchedule)
+		r.begins.Store(true)
+		for range r.capacity.Load() {
+			r.ask(true)
+		}
+		before := r.sealedHead(func(c wire.Counters) bool { return c.Admitted >= uint64(r.capacity.Load()) }).Counters.Choices.Errors
+		var last time.Time
+		for i := range 3 {
+			time.Sleep(time.Duration(1+i) * tick / 7)
+			r.wantRefusedUnread()
+			if off := (time.Since(last) + tick/2) % tick; i > 0 && (off-tick/2).Abs() > tick/20 {
+				t.Errorf("two refusals came %v apart", time.Since(last))
+			}
+			last = time.Now()
+		}
+		r.sealedHead(func(c wire.Counters) bool { return c.Choices.Errors >= before+3 })
+	})
+}
