@@ -35,7 +35,7 @@ var alarms = make(chan *alarm, 64)
 // usualSlack is the kernel's default timer slack: how late it may end a thread's sleep.
 const usualSlack = 50 * time.Microsecond
 
-// Punctual gives the calling thread the usual timer slack. Whatever runs on a request's path calls it.
+// Punctual gives the calling thread the usual timer slack. It is for threads that take over work on a request's path.
 //
 // Nodes are started with a large slack, so that the Go runtime's monitor thread (sysmon) polls less often. Every other
 // thread inherits that, and it also stretches the scheduler's pause of 3 µs before it takes over a goroutine that was just

@@ -34,7 +34,7 @@ func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.
 	blind := []string{
 		"evidence", "standing", "core/wire", "core/build", "core/canon", "core/config", "core/monitor", "core/nonblock", "core/parallel", "core/quorum", "internal/accord", "core/node", "internal/ledger",
 		"internal/disk", "internal/chapter", "internal/nodedisk", "internal/intake",
-		"core/failpoint", "core/merkle", "core/overwrite", "core/rpc", "core/sleep", "core/threads",
+		"core/failpoint", "core/merkle", "core/overwrite", "core/rpc", "core/sleep",
 		"core/proto/lanepb", "proto/ballotpb", "proto/tickpb", "core/proto/replicapb",
 		"js",                       // only files, which the console sends to browsers
 		"internal/oldreceipt/page", // likewise

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/core/threads"
 	"github.com/tapseal/tapseal/internal/intake"
 )
 
@@ -77,7 +76,7 @@ func (a *acker) commit(acks []queuedAck) {
 // drain syncs what is queued, and leaves what has come meanwhile to a successor. It then answers, unless a predecessor
 // is still doing so.
 func (a *acker) drain() {
-	threads.Behind() // Reading, syncing and answering each keep one, and the replica has other work too.
+	sleep.Punctual()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	acks := a.queue
@@ -99,7 +98,6 @@ func (a *acker) drain() {
 
 // timeSync syncs, and notes if that was slow. The caller holds mu.
 func (a *acker) timeSync(acks []queuedAck) (settled int) {
-	sleep.Punctual()
 	began := time.Now()
 	a.unlocked(func() { settled = a.sync(acks) })
 	if time.Since(began) >= slowSync {
