@@ -110,6 +110,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less. **Its rounds were replaced by [rounds](rounds.md)** |
 | [price-of-a-commit](price-of-a-commit.md) | How close can a commit come to one message and one sync? | About 1.5 times that: replicas read while they sync, and join the batches that have queued. **Replaced in part by [intake](intake.md)** |
 | [commit-account](commit-account.md) | Can a commit, or an idle cluster, cost half as much? | No: the messages and syncs alone cost as much as a replica does. Two small gains |
+| [a-batch-in-a-replica](a-batch-in-a-replica.md) | Why did a batch take twice as long in a replica, and what does an idle cluster do? | Timer slack, and a clock that starts sooner. Idle cost is messages on which promises rest |
 | [many-links](many-links.md) | Why did 64 links wait for seconds, and what holds up their commits? | The generator was behind; a busy replica reads on one thread and syncs on another |
 | [intake](intake.md) | Can vaults and replicas cost what their messages and syncs do? | No. Fewer threads and rare verification save a fifth of the cores with 64 links. With eight, rounds of 4 ms spend that and more |
 | [cheaper-commits](cheaper-commits.md) | What is left to save in a commit, and in an idle cluster? | The check of a tap's own heads, and little else. An idle cluster's cost is its many cold wake-ups |

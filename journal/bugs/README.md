@@ -491,6 +491,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Lanes, facts and lying replicas
 
+- [Stalls that were each shorter than `silence` fenced a tap's lane](short-stalls-fence-a-lane.md)
 - [On slow disks a batch waited for four syncs, and requests were refused](batch-waits-for-four-syncs.md)
 - [One checker could keep the replicas copying an old chapter](checker-keeps-a-chapter-changing.md)
 - [A finding against a checker that signed two votes can vanish](checker-with-two-votes.md)

@@ -30,7 +30,7 @@ const (
 //
 // It does the same after a busy pass, and for as long as that goroutine finds more to do. With dozens of busy links, reading
 // and answering would fill one thread, and each pass would grow until it took several syncs' time. Answering them takes about
-// as long as a sync, so the next sync does not wait for that either. See journal/many-links.md.
+// as long as a sync, so the next sync does not wait for that either. See journal/a-batch-in-a-replica.md.
 type acker struct {
 	sync   func([]queuedAck) (settled int) // waits for one sync, which settles the first and perhaps more
 	answer func([]queuedAck)

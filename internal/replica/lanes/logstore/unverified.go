@@ -16,7 +16,7 @@ import (
 // protocol can thus lose acknowledged records, and such a tap could as well release text without any.
 
 const (
-	// maxUnverified is how many heads in a row may be taken on trust. No honest tap sends so many before the replica's watch
+	// maxUnverified is how many heads in a row may be taken on trust. A tap seldom sends so many before the replica's watch
 	// over the lanes has verified one, off the request's path. Otherwise every busy lane would fall due in the same round.
 	maxUnverified = 128
 	// level1Unverified is as many as a release of level 1 looks back over, when it replays the journal.
