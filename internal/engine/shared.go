@@ -25,6 +25,9 @@ import (
 // response at once, so its machine may be gone. A connection of its own shows that before a request has been sent.
 const longestUnanswered = time.Second
 
+// longestSilence is how long a request that it has been given waits in such silence: as much longer as a server has to accept a connection.
+const longestSilence = longestUnanswered + statusTimeout
+
 var (
 	errBroken    = errors.New("the engine's shared connection has broken")
 	errNotShared = errors.New("the shared connection takes no more")
@@ -42,7 +45,8 @@ type sharedConn struct {
 	mu         sync.Mutex
 	open       map[uint32]sharedStream
 	last       uint32
-	unanswered time.Time   // when the first request left since anything came
+	heard      time.Time   // when anything last came
+	unanswered time.Time   // when the first request left since then
 	retired    time.Time   // since when it takes no requests; it is closed once it has none
 	idle       *time.Timer // retires it
 	unwatch    func() bool
@@ -105,7 +109,8 @@ func (s *Server) share(ctx context.Context, log *slog.Logger) (*sharedConn, erro
 	return c, nil
 }
 
-// post sends a request, and returns its response, whose body is a [feed]. It returns errNotShared if it has sent nothing.
+// post sends a request, and returns its response, whose body is a [feed]. It returns errNotShared if it has sent nothing, or has
+// taken the request back.
 func (c *sharedConn) post(ctx context.Context, path string, header http.Header, body []byte) (*http.Response, error) {
 	head := append(append(make([]byte, 0, 512), path...), "\nContent-Type:application/json\n"...)
 	for name, values := range header {
@@ -117,11 +122,9 @@ func (c *sharedConn) post(ctx context.Context, path string, header http.Header, 
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case head = <-s.head:
-	case <-ctx.Done():
+	if head, err = c.awaitHead(ctx, s); err != nil {
 		s.feed.Close()
-		return nil, context.Cause(ctx)
+		return nil, err
 	}
 	status, lines, _ := strings.Cut(string(head), "\n")
 	response := &http.Response{Header: http.Header{}, Body: s.feed}
@@ -134,6 +137,29 @@ func (c *sharedConn) post(ctx context.Context, path string, header http.Header, 
 		response.Header.Add(name, value)
 	}
 	return response, nil
+}
+
+// awaitHead returns errNotShared after longestSilence. If the server's machine is gone, a connection of the request's own then
+// shows that, and another server takes the request as one that nobody has read.
+func (c *sharedConn) awaitHead(ctx context.Context, s sharedStream) ([]byte, error) {
+	silence := time.NewTimer(longestSilence)
+	defer silence.Stop()
+	for {
+		select {
+		case head := <-s.head:
+			return head, nil
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-silence.C:
+		}
+		c.mu.Lock()
+		left := time.Until(c.heard.Add(longestSilence))
+		c.mu.Unlock()
+		if left <= 0 {
+			return nil, errNotShared
+		}
+		silence.Reset(left)
+	}
 }
 
 // send opens a stream. It never waits for the server.
@@ -218,7 +244,7 @@ func (c *sharedConn) take(data []byte, w *pass) (more bool) {
 	c.owners = slices.Grow(c.owners[:0], len(c.frames))[:len(c.frames)]
 	defer clear(c.owners)
 	c.mu.Lock()
-	c.unanswered = time.Time{}
+	c.heard, c.unanswered = w.now, time.Time{}
 	for i, f := range c.frames {
 		c.owners[i] = c.open[f.Stream]
 		if f.Kind == streams.End {

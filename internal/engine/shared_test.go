@@ -210,11 +210,14 @@ func plug(n int) (servers []*plugged) {
 }
 
 // sharingPool returns a pool that has had the time to compare both ways, and to connect. It logs to the first server's lines.
-func sharingPool(t *testing.T, servers []*plugged) *Pool {
+func sharingPool(t *testing.T, servers []*plugged, changes ...func(*Server)) *Pool {
 	config := PoolConfig{Model: declared(VLLM), RestartTime: time.Hour, Log: slog.New(slog.NewTextHandler(&servers[0].logged, nil))}
 	for _, s := range servers {
 		server := inMemory(t, s.ServeHTTP)
 		server.url, config.Servers = s.url, append(config.Servers, server)
+		for _, change := range changes {
+			change(server)
+		}
 	}
 	pool := NewPool(t.Context(), config)
 	time.Sleep(answerTime)
@@ -394,6 +397,42 @@ func TestRequestsPassASharedConnectionThatIsFullOrSilent(t *testing.T) {
 		ask(1)
 		s.want(t, 1, 0)
 	})
+}
+
+// The first requests after the loss are on the shared connection before its silence can show.
+func TestARequestLeavesASharedConnectionThatNeverAnswersIt(t *testing.T) {
+	for _, vanishes := range []bool{true, false} { // the whole machine, or only that connection
+		synctest.Test(t, func(t *testing.T) {
+			servers := plug(2)
+			var gone atomic.Bool
+			lost, pool := servers[0], sharingPool(t, servers, func(s *Server) {
+				connect := s.transport.dial
+				s.transport.dial = func(ctx context.Context, address string) (net.Conn, error) {
+					if s.url == servers[0].url && gone.Load() {
+						<-ctx.Done()
+						return nil, &net.OpError{Op: "dial", Err: ctx.Err()}
+					}
+					return connect(ctx, address)
+				}
+			})
+			gone.Store(vanishes)
+			lost.deaf.Store(true)
+			defer lost.deaf.Store(false)
+			var slow atomic.Int64
+			together(8, func(i int) {
+				began := time.Now()
+				wantDigits(t, serveOn(t, pool, asking("new", fmt.Sprint(i)), nil))
+				if took := time.Since(began); took > longestSilence+statusTimeout+2*answerTime {
+					t.Errorf("an answer took %v", took)
+				} else if took > statusTimeout {
+					slow.Add(1)
+				}
+			})
+			if slow.Load() == 0 || strikesOf(pool, "new") > 0 {
+				t.Errorf("%d went to that server, and their client has %d strikes", slow.Load(), strikesOf(pool, "new"))
+			}
+		})
+	}
 }
 
 func TestASharedConnectionEndsWithItsAnswersOnceTheServerIsStoppingOrUnused(t *testing.T) {
