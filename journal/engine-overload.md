@@ -45,11 +45,15 @@ All of the above is replaced. [Two gateways hid an overload from each other](bug
 | **A fifteenth, and a lasting overload a sixtieth** | Under 8 s. A site is back to normal within 5 s |
 | A target that follows the server's speed | Not built. Reading a prompt counts as waiting, so a quick server that reads many at once would look overloaded |
 
-The queue alone was not enough, in three ways.
+The queue alone was not enough, in four ways.
 
 - **A batch is longer than any target.** 200 workers on four slots wait 50 s each, and add nothing to that. So a client may keep as many open as it once had without a refusal. An overload from one key asks for more, is refused, and so loses that mark. The allowance for workers that start one by one stays, at half its size.
 - **Reading looks like waiting.** With prompts that take 3 s to read, a rise from 10 to 110 a second had 263 refused, since the pace was still that of before. Nothing is now refused until the oldest has waited half a target longer than the quickest. Short and long prompts each have their quickest, or any probe would undo that.
+- **A short queue can be a long wait.** The common queue takes the wait behind fewer than 16 for distance, and allows that besides. On a server that begins four a second, it then never settled under 8 s. It is now told the quickest wait instead.
 - **Later choices do not join.** They cannot be refused, and the pace of whole exchanges shows their cost.
+
+**Two mistakes showed only with several servers.** The allowance for a batch was for each gateway and server. So at twice the capacity of four, `tapseal bench --overload engine` had nothing refused in 20 s, and first tokens took 22 s. It now holds only while the whole pool has about 256.
+And second tries all went to the one server that had yet to refuse, before its pace was known, where they waited 43 s. After a queue's refusal, they now go only where under 16 wait.
 
 **What it cost.** A quick server's overload is refused later: at 100 a second, the first answers wait up to 4 s and later ones 1 s, where none took a second. A burst that takes over a second to arrive, and over 4 s to serve, is refused in part, unless it is one key's batch.
 

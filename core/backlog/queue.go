@@ -35,7 +35,7 @@ type Queue struct {
 	worked   time.Duration // what clock returned then
 	beat     time.Duration // the longest recent gap between beginnings, for a server that works in batches
 	sample   time.Duration // the latest wait that says something of the next
-	distance time.Duration // what it takes with no wait, as for the news to come back
+	Distance time.Duration // what it takes with no wait, as for the news to come back; an owner that knows better sets it before Full
 	pace     float64       // weight in a nanosecond; infinite if that is not known
 	refusing time.Time     // until then
 	surge    int           // the weight when anybody was last let in, less what has left since
@@ -90,7 +90,7 @@ func (q *Queue) Full(now time.Time, m room.Modesty) bool {
 
 // limit returns the weight that the server clears in some time, or in a little more than its distance.
 func (q *Queue) limit(wait time.Duration) float64 {
-	return min(q.pace*float64(max(wait, q.distance+max(wait/4, q.beat), 2*q.beat)), float64(cmp.Or(q.Most, math.MaxInt)))
+	return min(q.pace*float64(max(wait, q.Distance+max(wait/4, q.beat), 2*q.beat)), float64(cmp.Or(q.Most, math.MaxInt)))
 }
 
 // Refusing reports whether the queue has just been found full, and so is being kept short.
@@ -120,9 +120,9 @@ func (q *Queue) Begin(now time.Time, t Ticket) {
 		}
 		took := min(now.Sub(e.joined), q.Burst)
 		if e.short { // One may have met a pause.
-			q.distance, q.sample = cmp.Or(q.sample, took), took
+			q.Distance, q.sample = cmp.Or(q.sample, took), took
 		}
-		q.distance = min(q.distance, took)
+		q.Distance = min(q.Distance, took)
 		q.begun += e.weight
 		q.Drop(t)
 	}

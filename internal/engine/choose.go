@@ -36,6 +36,7 @@ type candidate struct {
 	target  *target
 	load    placement.Load
 	own     int          // how many exchanges the client has there, with this one
+	inPool  int          // how many its pool had, from all gateways
 	modesty room.Modesty // the client's, in the whole pool
 }
 
@@ -62,11 +63,14 @@ func (p *Pool) place(j *job, fingerprints *placement.Fingerprints, except []*mem
 		if j.sent > 0 && !j.leave(c) {
 			return candidate{}, false
 		}
-		allowed := withRoom(j, p.allowedFor(j, except))
+		allowed := p.allowedFor(j, except)
+		inPool := totalLoad(allowed)
+		allowed = withRoom(j, allowed)
 		if len(allowed) == 0 {
 			return candidate{}, false
 		}
 		j.setHome(p.choose(fingerprints, allowed))
+		j.home.inPool = inPool
 	}
 	c := j.home
 	p.fleet.placements.Begin(c.placed, fingerprints)
@@ -201,13 +205,14 @@ func favourite(all []candidate, mean float64, otherwise candidate) candidate {
 	return chosen
 }
 
-func meanLoad(all []candidate) float64 {
-	sum := 0
+func totalLoad(all []candidate) (sum int) {
 	for _, c := range all {
 		sum += c.load.Exchanges()
 	}
-	return float64(sum) / float64(len(all))
+	return sum
 }
+
+func meanLoad(all []candidate) float64 { return float64(totalLoad(all)) / float64(len(all)) }
 
 // lettingRest leaves out the candidates that a light load does not need, of those that would have to be kept in sight.
 // Otherwise the checkers' probes alone would keep hundreds from resting.

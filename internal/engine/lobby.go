@@ -22,7 +22,8 @@ const (
 	// A burst may wait for this part of the timeout, and a lasting overload for that.
 	burstsInTimeout, targetsInTimeout = 15, 60
 	// One client's requests may be a batch, whose workers start one by one. Until the last has started, nothing tells that from
-	// overload. So batchPerSlot of them may wait for each that the server runs at once, within these limits.
+	// overload. So batchPerSlot of them may wait for each that the server runs at once, within these limits. The higher
+	// is for all the gateways and servers together, or one key's overload would wait for that many on each.
 	batchPerSlot                = 16
 	smallestBatch, largestBatch = 64, 256
 	// justEnded of a client's exchanges may still be counted when their workers ask again.
@@ -88,17 +89,26 @@ func (l *lobby) join(c candidate) (_ backlog.Ticket, ok bool) {
 	}
 	slots := int(c.running.Load()) - waiting
 	l.queue.Most = max(maxRunning-slots, 1)
-	growing := min(max(smallestBatch, batchPerSlot*slots), largestBatch)
+	growing := 0
+	if c.inPool < largestBatch+backlog.Few {
+		growing = min(max(smallestBatch, batchPerSlot*slots), largestBatch)
+	}
 	l.batch = max(l.batch, min(c.own, growing))
-	inBatch := waiting < l.batch || c.own <= l.batch+justEnded && waiting < l.batch+backlog.Few // A few others fit beside it.
-	reading := min(max(l.least[0], l.least[1]), l.queue.Burst)
-	if l.queue.Waited(now) < reading+l.queue.Target/2 || !l.queue.Full(now, c.modesty) {
+	inBatch := waiting < min(l.batch, growing) || c.own <= l.batch+justEnded && waiting < l.batch+backlog.Few // A few others fit beside it.
+	l.queue.Distance = min(max(l.least[0], l.least[1]), l.queue.Burst)                                        // On a slow server, even a short queue is a long wait.
+	if l.queue.Waited(now) < l.queue.Distance+l.queue.Target/2 || !l.queue.Full(now, c.modesty) {
 		l.batch = max(l.batch, c.own)
 	} else if !inBatch {
 		l.batch = min(l.batch, growing)
 		return noTicket, false
 	}
 	return l.queue.Join(now, 1), true
+}
+
+func (l *lobby) isLong() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queue.Len() >= backlog.Few
 }
 
 // noteFull takes in an error of which [isFull] is true.
@@ -112,7 +122,7 @@ func (l *lobby) noteFull(err error, timeout time.Duration) {
 // withRoom returns the candidates that are worth trying for a job. It may overwrite the others.
 //
 // A server that only refuses has no load, and would draw all the traffic. And under an overload of all, a second try would
-// only add to it, and take conversations from their caches.
+// only add to it, take conversations from their caches, and heap the whole excess on the last server to notice.
 func withRoom(j *job, all []candidate) []candidate {
 	now := time.Now()
 	full := func(c candidate) bool {
@@ -121,7 +131,7 @@ func withRoom(j *job, all []candidate) []candidate {
 	}
 	onlyRefuses := func(c candidate) bool { return c.lobby().refusals.Load() >= maxRefusals && full(c) }
 	if j.refused > 0 {
-		return slices.DeleteFunc(all, full)
+		return slices.DeleteFunc(all, func(c candidate) bool { return full(c) || j.refusal == errNoRoom && c.lobby().isLong() })
 	} else if slices.ContainsFunc(all, func(c candidate) bool { return !onlyRefuses(c) }) {
 		return slices.DeleteFunc(all, onlyRefuses)
 	}
@@ -129,10 +139,10 @@ func withRoom(j *job, all []candidate) []candidate {
 }
 
 // tryAnother gives up a job's server, which has had no room for it. It reports false if the job must be refused.
-func (p *Pool) tryAnother(j *job) bool {
+func (p *Pool) tryAnother(j *job, refusal error) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	j.refused++
+	j.refused, j.refusal = j.refused+1, refusal
 	if j.sent > 0 || j.refused >= maxServersTried {
 		return false
 	}

@@ -106,6 +106,32 @@ func TestOneKeysOverloadOfASmallServerWaitsUnder25Seconds(t *testing.T) {
 	})
 }
 
+func TestOneKeysOverloadOfManyServersWaitsNoLongerThanOfOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var servers []http.HandlerFunc
+		for range 8 {
+			slots := make(chan struct{}, 8)
+			servers = append(servers, func(w http.ResponseWriter, r *http.Request) {
+				slots <- struct{}{}
+				defer func() { <-slots }()
+				io.WriteString(w, hello)
+				w.(http.Flusher).Flush()
+				time.Sleep(2 * time.Second)
+				io.WriteString(w, ending("stop", 1))
+			})
+		}
+		pool := withServers(t, 1, declared(VLLM), servers...)[0]
+		together(64*30, func(i int) {
+			time.Sleep(time.Duration(i) * time.Second / 64)
+			began := time.Now()
+			serveOn(t, pool, asking("a", fmt.Sprint(i)), nil)
+			if took := time.Since(began); took > 13*time.Second {
+				t.Errorf("an answer took %v", took)
+			}
+		})
+	})
+}
+
 func TestWhatOnlyLooksLikeOverloadIsServed(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for name, c := range map[string]struct {
