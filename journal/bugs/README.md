@@ -610,6 +610,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Retaining and pruning text
 
+- [One key filled the vaults with open streams](open-streams-filled-the-vaults.md)
+- [Huge prompts that got no answer were stored far beyond their allowance](huge-prompts-beyond-their-allowance.md)
 - [A vault could promise a recipe a chunk that it was sifting out](recipe-counts-on-a-sifted-chunk.md)
 - [Text stayed for as long as the newest in its file](text-outlives-its-term.md)
 - [A short fault of the disk stranded all spare files](disk-fault-strands-spares.md)

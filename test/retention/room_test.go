@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,11 +38,15 @@ func (e keyed) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 
 // startSmallVaults starts a cluster whose vaults hold about 13 MB of text, and prune nothing for an hour.
 func startSmallVaults(t *testing.T, flags ...string) *bubble.Cluster {
+	return startSmallVaultsWith(t, model.Options{}, flags...)
+}
+
+func startSmallVaultsWith(t *testing.T, engine model.Options, flags ...string) *bubble.Cluster {
 	c := bubble.New(t, append([]string{"--taps=2", "--gateways=1", "--vaults=3", "--models=steady", "--epoch=1h",
 		"--policy=probe=1000h", "--node-flag=vault=--capacity=16000000"}, flags...)...)
 	c.Wrap("gateway-0", func(daemon.Role) daemon.Role {
 		return func(ctx context.Context, self *node.Self) error {
-			standIn := model.NewEngine(model.Options{})
+			standIn := model.NewEngine(engine)
 			defer standIn.Close()
 			return gateway.Run(ctx, self, gateway.Engines{Requests: keyed{standIn}}, standIn.Capacity())
 		}
@@ -72,6 +77,7 @@ func TestNoOneClientFillsTheVaults(t *testing.T) {
 	}{
 		"a stranger":                      {func(int) string { return "wrong" }, "", 400_000, true, 6e6},
 		"a stranger with many keys":       {madeUp, "", 400_000, true, 6e6},
+		"a stranger with huge prompts":    {madeUp, "", 8_000_000, true, 6e6},
 		"a stranger with shorter prompts": {madeUp, "", 60_000, true, 6e6},
 		"a customer whose prompts fail":   {func(int) string { return "valid" }, "invalid", 400_000, true, 6e6},
 		"a customer":                      {func(int) string { return "valid" }, "", 400_000, true, 12e6},
@@ -100,6 +106,36 @@ func TestNoOneClientFillsTheVaults(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The greedy key's answers last for a dozen epochs, in which each of its prompts would be stored three times.
+func TestOneKeysOpenStreamsDoNotFillTheVaults(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const tokens = 40
+		c := startSmallVaultsWith(t, model.Options{Pace: 1}, "--taps=1", "--epoch=3s", "--samples=1", "--policy=hold=12")
+		long := func(prompt string) string {
+			return strings.Replace(bubble.Request(prompt, tokens, true), "nano", "steady", 1)
+		}
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		clients.Go(func() {
+			if a := c.PostAs("valid", "tap-0", long("Tell me a long story.")); !a.Whole() {
+				t.Errorf("another key's stream ended with %d", a.Status)
+			}
+		})
+		for range 40 {
+			clients.Go(func() { c.PostAs("valid, and greedy", "tap-0", long(randomText(400_000))) })
+			time.Sleep(50 * time.Millisecond)
+		}
+		for began := time.Now(); time.Since(began) < tokens*time.Second; {
+			if a := c.PostAs("valid", "tap-0", steady("Hello")); !a.Whole() {
+				t.Fatalf("after %v, another key got %d", time.Since(began), a.Status)
+			}
+		}
+		if c.Metric("gateway-0", "retention_over_share_total") == 0 {
+			t.Error("the greedy key never reached its share")
+		}
+	})
 }
 
 // An agent's prompts add up to several times what the vaults could hold, and take little of them.

@@ -276,6 +276,7 @@ func (c *conn) tryRenewal(now time.Time) {
 	f, below, terms := &c.flusher, c.renew.Load(), c.self.Accord().AmendmentCount()
 	c.writer.Reopen(below, *c.padded.Load())
 	begun, confirmed := c.writer.Renew(below)
+	c.cut(c.writer.Unrenewable())
 	for number, write := range begun {
 		c.holdUntil(number, write, false)
 	}

@@ -39,9 +39,9 @@ func (b *budget) take(a allowance, size int, text int64) bool {
 	return true
 }
 
-// spend counts bytes that have been stored already. The debt stays small enough to be paid off in minutes.
-func (b *budget) spend(a allowance, size int64) {
+// spend counts bytes that have been stored already.
+func (b *budget) spend(size int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.balance = max(b.balance-size, -a.burst)
+	b.balance -= size
 }

@@ -46,6 +46,10 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 			all = false
 			break
 		}
+		if x.last == nil && w.client.rations.fills(x, size+x.size()) && !w.client.hasMostOf(x.request) {
+			w.unrenewable, all = append(w.unrenewable, x.number), false
+			continue
+		}
 		due, size = append(due, x), size+x.size()
 	}
 	if len(due) > 0 && !w.mayRenew(below, size) {
@@ -77,6 +81,15 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 	conf.resolve(failure)
 	w.client.Flush() // Earlier blocks of requests may be waiting for a frame.
 	return begun, conf
+}
+
+// Unrenewable returns the exchanges that Renew has left out since the last call, because their clients are filling the vaults. The
+// renewal waits until the gateway has ended them.
+func (w *Writer) Unrenewable() (numbers []uint64) {
+	w.framesMu.Lock()
+	defer w.framesMu.Unlock()
+	numbers, w.unrenewable = w.unrenewable, nil
+	return numbers
 }
 
 // mayRenew reports whether so many bytes of a renewal may be written now. Other users' text waits for its end. So after

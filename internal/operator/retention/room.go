@@ -3,6 +3,7 @@ package retention
 import (
 	"errors"
 	"hash/maphash"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -15,10 +16,12 @@ import (
 
 // This file keeps clients from filling the vaults. It has two rules.
 //
-//  1. Each key, and each link, is charged for what is stored for it, and is refused by the rule of package room.
+//  1. Each key, and each link, is charged for what is stored for it, and is refused by the rule of package room. An open exchange
+//     also has room set aside for storing its prompt again: see renew.go. If renewals fill the vaults all the same, the answers
+//     of the client that holds most are cut, and nobody else's.
 //  2. A prompt that gets no output can never be drawn, so storing it is a waste. Anybody can send those, under any number
-//     of made-up keys. Once the waste is over its allowance, a key that has earned no credit has its prompts stored only
-//     when their answers begin. Those answers then wait for the vaults a little longer.
+//     of made-up keys. While the waste is over its allowance, or if one prompt could take all of that, a prompt that its
+//     key's credit does not cover is stored only when its answer begins. That answer then waits for the vaults a little longer.
 
 // ErrShare means that a request's key, or its link, holds too much of the vaults' space.
 var ErrShare = errors.New("the client has used up its share of the vaults")
@@ -40,8 +43,10 @@ type rations struct {
 	known   bool  // enough vaults have said how much space they have
 	free    int64 // as the vaults last said, less recent charges; both are in bytes before erasure coding
 	used    int64
-	recent  [2]int64 // the charges of this tick and the last: a vault takes a tick to measure its disk, and another to tell
-	epoch   uint64   // the oldest unsettled one, when the charges were last aged
+	aside   int64                  // of what is free, for the renewals of open exchanges
+	recent  [2]int64               // the charges of this tick and the last: a vault takes a tick to measure its disk, and another to tell
+	lasting map[*exchange]struct{} // open exchanges that are large, or have been renewed. Their charges do not age.
+	epoch   uint64                 // the oldest unsettled one, when the charges were last aged
 	credits [1 << 13]credit
 }
 
@@ -55,67 +60,129 @@ var clientSeed = maphash.MakeSeed()
 
 // Doubts reports whether the second rule applies to a request, which should then go to [Writer.RequestLater].
 func (w *Writer) Doubts(request *link.Exchange) bool {
-	r := &w.client.rations
-	if request.Idle() || r.waste.take(forWaste, 0, r.answered.Load()) {
+	r, size := &w.client.rations, int64(len(request.Prompt))
+	if request.Idle() || size <= forWaste.burst && r.waste.take(forWaste, 0, r.answered.Load()) {
 		return false
 	}
-	who := w.clientOf(request)
+	who := w.ClientOf(request)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c := r.creditOf(who)
-	return c.key != who.Key || c.bytes <= 0
+	return c.key != who.Key || c.bytes < size
 }
 
 // ended accounts for an exchange that has had its last piece, and so many bytes of output. The caller holds framesMu.
 func (r *rations) ended(x *exchange, output int) {
-	if x == nil || x.request.Idle() || !x.isRetained() {
+	if x == nil || x.request.Idle() {
 		return
-	}
-	prompt := int64(len(x.request.Prompt))
-	if output == 0 {
-		r.waste.spend(forWaste, prompt)
-	} else {
-		r.answered.Add(prompt)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.close(x)
+	if !x.isRetained() {
+		return
+	}
+	prompt := int64(len(x.request.Prompt))
+	if output > 0 {
+		r.answered.Add(prompt)
+	}
 	r.chargeLocked(x.client, int64(output))
 	switch c := r.creditOf(x.client); {
 	case output > 0 && c.key != x.client.Key:
 		*c = credit{x.client.Key, min(creditFactor*prompt, maxUnconfirmed)}
 	case output > 0:
 		c.bytes = min(c.bytes+creditFactor*prompt, maxUnconfirmed)
-	case c.key == x.client.Key:
-		c.bytes = max(c.bytes-prompt, 0)
+	case c.key == x.client.Key && c.bytes >= prompt:
+		c.bytes -= prompt
+	default:
+		r.waste.spend(prompt)
 	}
 }
 
 func (r *rations) creditOf(c room.Client) *credit { return &r.credits[c.Key%uint64(len(r.credits))] }
 
-func (w *Writer) clientOf(request *link.Exchange) room.Client {
+// ClientOf returns who is charged for a request: its key, and its link.
+func (w *Writer) ClientOf(request *link.Exchange) room.Client {
 	return room.Client{Key: maphash.String(clientSeed, tenant.Key(&request.Headers)), Group: maphash.String(clientSeed, w.conn.Lane.Tap)}
 }
 
-// admit returns ErrShare unless a client has room for a prompt. If charge is set, it also charges for it.
+// admit returns ErrShare unless an exchange's client has room for its prompt. If charge is set, it also charges for that.
 //
 // A charge goes by the text before compression. So nobody is taken to hold more than the vaults do.
-func (r *rations) admit(c room.Client, prompt int, charge bool) error {
+func (r *rations) admit(x *exchange, charge bool) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.known && !r.shares.Fits(c, int64(prompt), r.free, r.used) {
+	if r.known && !r.shares.Fits(x.client, int64(len(x.request.Prompt)), r.free-r.aside, r.used) {
 		return ErrShare
 	}
 	if charge {
-		r.chargeLocked(c, int64(prompt))
+		r.openLocked(x)
 	}
 	return nil
 }
 
-// charge counts bytes that are stored for a client, or gives some back.
-func (r *rations) charge(c room.Client, bytes int) {
+// open charges for a prompt that is stored, and sets as much aside for its renewal.
+func (r *rations) open(x *exchange) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.chargeLocked(c, int64(bytes))
+	r.openLocked(x)
+}
+
+func (r *rations) openLocked(x *exchange) {
+	prompt := int64(len(x.request.Prompt))
+	r.chargeLocked(x.client, prompt)
+	if !x.over {
+		x.aside, r.aside = prompt, r.aside+prompt
+	}
+}
+
+// close gives up the room that is set aside for an exchange, and lets its charges age. The caller holds r.mu.
+func (r *rations) close(x *exchange) {
+	r.takeAside(x, x.aside)
+	x.over = true
+	if x.stored > 0 {
+		delete(r.lasting, x)
+	}
+}
+
+// takeAside gives up so much of the room that is set aside for an exchange, or all that is left. The caller holds r.mu.
+func (r *rations) takeAside(x *exchange, bytes int64) {
+	bytes = min(bytes, x.aside)
+	x.aside, r.aside = x.aside-bytes, r.aside-bytes
+}
+
+// abandon gives up the room of exchanges whose connection has ended.
+func (r *rations) abandon(all iter.Seq[*exchange]) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for x := range all {
+		r.close(x)
+	}
+}
+
+// storedAlone charges for bytes that a large write stores, beyond those that were charged on its request's arrival.
+func (r *rations) storedAlone(l *largeWrite, bytes, charged, size int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	x := l.exchange
+	r.chargeLocked(x.client, bytes-charged)
+	if l.renewal {
+		r.takeAside(x, bytes)
+	}
+	if !x.over && bytes > 0 {
+		if r.lasting == nil {
+			r.lasting = map[*exchange]struct{}{}
+		}
+		x.stored, r.lasting[x] = min(x.stored+bytes, 2*size), struct{}{} // Older copies are on their way to being pruned.
+	}
+}
+
+// fills reports whether an exchange has used up the room that was set aside for it, and its client is both over its share and holds
+// over a quarter of what is used. pending bytes have yet to be charged.
+func (r *rations) fills(x *exchange, pending int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.known && 2*x.aside < int64(x.size()) && !r.shares.Fits(x.client, 0, max(r.free-r.aside-int64(pending), r.used/16), r.used)
 }
 
 func (r *rations) chargeLocked(c room.Client, bytes int64) {
@@ -144,7 +211,11 @@ func (c *Client) updateRations() {
 	}
 	r.recent = [...]int64{0, r.recent[0]}
 	if epoch > r.epoch {
-		r.shares.Age(math.Pow(kept, float64(epoch-r.epoch)))
+		kept = math.Pow(kept, float64(epoch-r.epoch))
+		r.shares.Age(kept)
+		for x := range r.lasting {
+			r.shares.Add(x.client, int64((1-kept)*float64(x.stored)))
+		}
 		r.epoch = epoch
 	}
 }

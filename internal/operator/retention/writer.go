@@ -3,6 +3,7 @@ package retention
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -95,6 +96,7 @@ type Writer struct {
 
 	renewalBelow uint64 // the number of the latest renewal
 	renewalBegan time.Time
+	unrenewable  []uint64 // see Unrenewable
 
 	copyingMu sync.Mutex // held by the goroutine that is writing copies
 }
@@ -108,6 +110,11 @@ type exchange struct {
 	// == 0.
 	at       origin
 	retained *Confirmation // set only for a large request or a renewal, which has a sequence of its own
+
+	// rations.mu guards these.
+	aside  int64 // the room that is set aside for its renewal
+	stored int64 // by its latest large writes
+	over   bool  // it has had its last piece, though its engine may not know yet
 
 	packs    atomic.Pointer[[]*chunk.Pack] // see offerPacks
 	answered atomic.Bool
@@ -230,24 +237,30 @@ func (w *Writer) RequestLater(request *link.Exchange) (retain func() *Confirmati
 		if w.isClosed() {
 			return resolvedWith(errClosed)
 		}
-		w.client.rations.charge(x.client, len(request.Prompt))
+		w.client.rations.open(x)
 		w.client.textBytes.Add(int64(len(request.Prompt)))
 		return w.retainLarge(x)
 	}, err
 }
 
+// newExchange notes a request's arrival. The caller holds arrivalsMu.
+func (w *Writer) newExchange(request *link.Exchange) *exchange {
+	w.bound.Store(max(w.bound.Load(), request.Number+1))
+	x := &exchange{number: request.Number, request: request, arrived: w.client.now.Load()}
+	w.arrived = append(w.arrived, x)
+	return x
+}
+
 // arrive opens an exchange, and returns an error if it must be refused. Otherwise, if charge is set, it charges the
 // client for the prompt. The caller holds arrivalsMu.
 func (w *Writer) arrive(request *link.Exchange, charge bool) (x *exchange, large bool, _ error) {
-	w.bound.Store(max(w.bound.Load(), request.Number+1))
-	x = &exchange{number: request.Number, request: request, arrived: w.client.now.Load()}
-	w.arrived = append(w.arrived, x)
+	x = w.newExchange(request)
 	large, backlog := w.client.sizeUp(request)
 	if err := cmp.Or(w.refusal(request), backlog); err != nil || request.Idle() {
 		return x, large, err
 	}
-	x.client = w.clientOf(request)
-	err := w.client.rations.admit(x.client, len(request.Prompt), charge)
+	x.client = w.ClientOf(request)
+	err := w.client.rations.admit(x, charge)
 	if err != nil {
 		w.client.overShare.Add(1)
 	}
@@ -549,6 +562,8 @@ func (w *Writer) Close() {
 		w.arrivalsMu.Lock()
 		defer w.arrivalsMu.Unlock()
 		w.gathered, w.gatheredSize = nil, 0 // No frame can follow them.
+		w.client.rations.abandon(maps.Values(w.open))
+		w.client.rations.abandon(slices.Values(w.arrived))
 		if !w.isClosed() {
 			close(w.closed)
 		}
