@@ -55,6 +55,9 @@ The queue alone was not enough, in four ways.
 **Two mistakes showed only with several servers.** The allowance for a batch was for each gateway and server. So at twice the capacity of four, `tapseal bench --overload engine` had nothing refused in 20 s, and first tokens took 22 s. It now holds only while the whole pool has about 256.
 And second tries all went to the one server that had yet to refuse, before its pace was known, where they waited 43 s. After a queue's refusal, they now go only where under 16 wait.
 
+**A steep surge.** At ten times the capacity, the two or three seconds before the pace is known brought in 26 s of work. Once as many have been refused as wait, the load is neither a burst nor a batch. The allowance then ends, and the newest requests are taken back from every full server. At first each queue decided for itself, but the first to shed then got all the newcomers, and the others never did.
+To do that at three times the capacity too made refusals late for little gain, so it is only for surges of over four times.
+
 **What it cost.** A quick server's overload is refused later: at 100 a second, the first answers wait up to 4 s and later ones 1 s, where none took a second. A burst that takes over a second to arrive, and over 4 s to serve, is refused in part, unless it is one key's batch.
 
 **A server that only refuses.** The design counted each refusal as a request that waits for a target. At a mean of 128 that would still give it 128 a second, against 9 for a sound server. So it is passed over for a target instead.

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -28,6 +30,8 @@ const (
 	smallestBatch, largestBatch = 64, 256
 	// justEnded of a client's exchanges may still be counted when their workers ask again.
 	justEnded = 4
+	// A surge of which so many are refused for each that begins has brought in far too much before the pace was known.
+	steepSurge = 3
 	// maxServersTried is how many servers may find no room for a request before its client is refused.
 	maxServersTried = 3
 	// A server that has refused so many requests, and begun none since, gets no more for a target's time.
@@ -38,15 +42,20 @@ const (
 
 // A lobby has the exchanges that a gateway has given a server, and that this has yet to begin. It is safe for concurrent use.
 type lobby struct {
-	mu    sync.Mutex
-	queue backlog.Queue
+	mu             sync.Mutex
+	queue          backlog.Queue
+	sheddable      map[backlog.Ticket]context.CancelCauseFunc // those of clients that are not modest
+	batch          int                                        // a client may have so many at any pace. Workers that ask again add nothing to the wait.
+	refused, begun int                                        // since the queue began to refuse, or last shed
+	lasting        bool                                       // the refused have outnumbered the queue, so this is neither a burst nor a batch
 	// least has the shortest waits since it was last empty, which are the times to read a short prompt and a long one.
 	least [2]time.Duration
-	batch int // so many may wait at any pace, since one client has had as many. Workers that ask again add nothing to the wait.
 
 	fullUntil atomic.Pointer[time.Time] // a target's time after the last refusal, by the lobby or by the server
 	refusals  atomic.Int32              // the server's own, in a row
 }
+
+var errShed = errors.New("the engine is overloaded, and would begin the request too late")
 
 var errNoRoom = &refusal{reason: wire.Overloaded, what: "the engine has as many requests as a gateway may give it", full: true}
 
@@ -57,12 +66,12 @@ func isFull(err error) bool {
 }
 
 // enter puts an exchange in its server's lobby, or reports that it would wait too long. One that has been admitted before takes no
-// place there. size is its prompt's. The caller calls leave at its first event, and at its end.
-func (c candidate) enter(size int, admitted bool) (leave func(begun bool), ok bool) {
+// place there. size is its prompt's. The caller calls leave at its first event, and at its end. Until then, shed may be called.
+func (c candidate) enter(size int, admitted bool, shed context.CancelCauseFunc) (leave func(begun bool), ok bool) {
 	l, ticket, joined := c.lobby(), noTicket, time.Now()
 	ok = admitted
 	if !admitted {
-		ticket, ok = l.join(c)
+		ticket, ok = l.join(c, shed)
 	}
 	return func(begun bool) {
 		l.mu.Lock()
@@ -71,38 +80,89 @@ func (c candidate) enter(size int, admitted bool) (leave func(begun bool), ok bo
 			now, least := time.Now(), &l.least[min(size/readPerTimeout, 1)]
 			*least = min(cmp.Or(*least, math.MaxInt64), max(now.Sub(joined), 1))
 			l.queue.Begin(now, ticket)
+			l.begun++
 			l.refusals.Store(0)
 		}
 		l.queue.Drop(ticket)
+		delete(l.sheddable, ticket)
 	}, ok
 }
 
 func (m *member) lobby() *lobby { return &m.server.queue.lobby }
 
-func (l *lobby) join(c candidate) (_ backlog.Ticket, ok bool) {
+func (l *lobby) join(c candidate, shed context.CancelCauseFunc) (_ backlog.Ticket, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, waiting := time.Now(), l.queue.Len()
-	l.queue.Target, l.queue.Burst = c.server.timeout/targetsInTimeout, c.server.timeout/burstsInTimeout
-	if waiting == 0 {
+	q, now := &l.queue, time.Now()
+	if q.Len() == 0 {
 		l.batch, l.least = 0, [2]time.Duration{}
 	}
-	slots := int(c.running.Load()) - waiting
-	l.queue.Most = max(maxRunning-slots, 1)
+	if !q.Refusing(now) {
+		l.refused, l.begun, l.lasting = 0, 0, false
+	}
+	slots := int(c.running.Load()) - q.Len()
+	q.Target, q.Burst, q.Most = c.server.timeout/targetsInTimeout, c.server.timeout/burstsInTimeout, max(maxRunning-slots, 1)
 	growing := 0
 	if c.inPool < largestBatch+backlog.Few {
 		growing = min(max(smallestBatch, batchPerSlot*slots), largestBatch)
 	}
 	l.batch = max(l.batch, min(c.own, growing))
-	inBatch := waiting < min(l.batch, growing) || c.own <= l.batch+justEnded && waiting < l.batch+backlog.Few // A few others fit beside it.
-	l.queue.Distance = min(max(l.least[0], l.least[1]), l.queue.Burst)                                        // On a slow server, even a short queue is a long wait.
-	if l.queue.Waited(now) < l.queue.Distance+l.queue.Target/2 || !l.queue.Full(now, c.modesty) {
+	inBatch := q.Len() < min(l.batch, growing) || c.own <= l.batch+justEnded && q.Len() < l.batch+backlog.Few // A few others fit beside it.
+	if !l.isFull(now, c.modesty) {
 		l.batch = max(l.batch, c.own)
-	} else if !inBatch {
-		l.batch = min(l.batch, growing)
+	} else if l.lasting || !inBatch {
+		l.batch, l.refused = min(l.batch, growing), l.refused+1
+		l.lasting = l.lasting || l.refused > q.Len()
 		return noTicket, false
 	}
-	return l.queue.Join(now, 1), true
+	ticket := q.Join(now, 1)
+	if l.sheddable == nil {
+		l.sheddable = map[backlog.Ticket]context.CancelCauseFunc{}
+	}
+	if c.modesty == room.Ordinary {
+		l.sheddable[ticket] = shed
+	}
+	return ticket, true
+}
+
+// shedIfSteep refuses the newest exchanges after all, if a lobby has been refusing a steep surge. Otherwise everybody would wait
+// behind them. It does so in every full lobby of the pool, since the shortest gets all the newcomers, and the others see none.
+func (p *Pool) shedIfSteep(l *lobby) {
+	l.mu.Lock()
+	steep := l.refused > max(l.queue.Len(), steepSurge*l.begun, smallestBatch)
+	if steep {
+		l.refused, l.begun = 0, 0
+	}
+	l.mu.Unlock()
+	if steep {
+		for _, m := range p.list() {
+			m.lobby().shorten()
+		}
+	}
+}
+
+func (l *lobby) shorten() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queue.Len() <= smallestBatch { // It is not worth a late refusal.
+		return
+	}
+	now := time.Now()
+	for _, ticket := range slices.Backward(slices.Sorted(maps.Keys(l.sheddable))) {
+		if !l.isFull(now, room.Ordinary) {
+			return
+		}
+		l.sheddable[ticket](errShed)
+		l.queue.Drop(ticket)
+		delete(l.sheddable, ticket)
+	}
+}
+
+// isFull is the queue's rule, unless nobody has waited much longer than it takes to read a prompt. The caller holds the lock.
+func (l *lobby) isFull(now time.Time, m room.Modesty) bool {
+	q := &l.queue
+	q.Distance = min(max(l.least[0], l.least[1]), q.Burst) // On a slow server, even a short queue is a long wait.
+	return q.Waited(now) >= q.Distance+q.Target/2 && q.Full(now, m)
 }
 
 func (l *lobby) isLong() bool {

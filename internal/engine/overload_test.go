@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -50,6 +51,34 @@ func offer(t *testing.T, pool *Pool, requests int, gap func() time.Duration) (lo
 	return longest, refused
 }
 
+// inSlots returns a server that gives each request its first token once it has a slot, and its last after about some time. It
+// forgets one whose client has left.
+func inSlots(n int, mean time.Duration) http.HandlerFunc {
+	slots, begun := make(chan struct{}, n), new(atomic.Int64)
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-r.Context().Done():
+			return
+		}
+		io.WriteString(w, hello)
+		w.(http.Flusher).Flush()
+		time.Sleep(mean/2 + mean*time.Duration(begun.Add(1)*737%4000)/4000)
+		io.WriteString(w, ending("stop", 1))
+	}
+}
+
+// atRate makes n calls, so many a second, and waits for them all.
+func atRate(rate, n int, call func(i int)) {
+	var calls sync.WaitGroup
+	for i := range n {
+		calls.Go(func() { call(i) })
+		time.Sleep(time.Second / time.Duration(rate))
+	}
+	calls.Wait()
+}
+
 func TestAServersOverloadIsRefusedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const each, burst, target = 10 * time.Millisecond, DefaultTimeout / burstsInTimeout, DefaultTimeout / targetsInTimeout
@@ -72,18 +101,9 @@ func TestAServersOverloadIsRefusedAtOnce(t *testing.T) {
 // The load is three times the capacity, and swings from one gateway to the other every four seconds.
 func TestTwoGatewaysBothRefuseTheirServersOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots, begun := make(chan struct{}, 16), atomic.Int64{}
-		pools := withServers(t, 2, declared(VLLM), func(w http.ResponseWriter, r *http.Request) {
-			slots <- struct{}{}
-			defer func() { <-slots }()
-			io.WriteString(w, hello)
-			w.(http.Flusher).Flush()
-			time.Sleep(2*time.Second + time.Duration(begun.Add(1)*737%4000)*time.Millisecond)
-			io.WriteString(w, ending("stop", 1))
-		})
+		pools := withServers(t, 2, declared(VLLM), inSlots(16, 4*time.Second))
 		var refused [2]atomic.Int64
-		together(12*60, func(i int) {
-			time.Sleep(time.Duration(i) * time.Second / 12)
+		atRate(12, 12*60, func(i int) {
 			gateway, began := i/48%2, time.Now()
 			got := serveOn(t, pools[gateway], asking(fmt.Sprint(i%50), fmt.Sprint(i)), nil).Finish
 			if took := time.Since(began); got == wire.Overloaded && took == 0 {
@@ -110,23 +130,48 @@ func TestOneKeysOverloadOfManyServersWaitsNoLongerThanOfOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var servers []http.HandlerFunc
 		for range 8 {
-			slots := make(chan struct{}, 8)
-			servers = append(servers, func(w http.ResponseWriter, r *http.Request) {
-				slots <- struct{}{}
-				defer func() { <-slots }()
-				io.WriteString(w, hello)
-				w.(http.Flusher).Flush()
-				time.Sleep(2 * time.Second)
-				io.WriteString(w, ending("stop", 1))
-			})
+			servers = append(servers, inSlots(8, 2*time.Second))
 		}
 		pool := withServers(t, 1, declared(VLLM), servers...)[0]
-		together(64*30, func(i int) {
-			time.Sleep(time.Duration(i) * time.Second / 64)
+		atRate(64, 64*30, func(i int) {
 			began := time.Now()
 			serveOn(t, pool, asking("a", fmt.Sprint(i)), nil)
 			if took := time.Since(began); took > 13*time.Second {
 				t.Errorf("an answer took %v", took)
+			}
+		})
+	})
+}
+
+func TestWhatASuddenOverloadBroughtInIsRefusedOnceItHasLasted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, requests = 32, 3200
+		servers := []http.HandlerFunc{inSlots(32, 4*time.Second), inSlots(32, 4*time.Second), inSlots(32, 4*time.Second), inSlots(32, 4*time.Second)}
+		pool, took := withServers(t, 1, declared(VLLM), servers...)[0], make([]time.Duration, requests)
+		var answered atomic.Int64
+		atRate(10*capacity, requests, func(i int) {
+			began := time.Now()
+			if got := serveOn(t, pool, asking("a", fmt.Sprint(i)), nil); got.Finish == wire.Stop {
+				answered.Add(1)
+			} else if got.Finish != wire.Overloaded || got.Size() > 0 {
+				t.Errorf("got %v after %q", got.Finish, got.Text)
+			}
+			took[i] = time.Since(began)
+		})
+		if answered.Load() < requests/10 || slices.Max(took) > 20*time.Second {
+			t.Errorf("%d were answered, and one took %v", answered.Load(), slices.Max(took))
+		}
+	})
+}
+
+func TestAFloodThroughOneGatewayHasNothingRefusedAtAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pools := withServers(t, 2, declared(VLLM), inSlots(128, 4*time.Second))
+		atRate(320, 320*10, func(i int) {
+			if i%40 == 0 {
+				wantAnswer(t, pools[1], asking("another link's", fmt.Sprint(i)))
+			} else {
+				serveOn(t, pools[0], asking("a flood", fmt.Sprint(i)), nil)
 			}
 		})
 	})
