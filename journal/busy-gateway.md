@@ -21,3 +21,8 @@ The third row shows that: what the gateway shed counted as begun, so the tap too
 **A wrong guess.** We expected the backlog to be in Go's run queue, as it was with a goroutine for each stream. With one reading loop, under 20 goroutines were runnable in most rounds of a second.
 
 **The floor is a count for each round, and not for each second.** A fixed rate is too much for some length of answer. A count falls as the rounds grow, so it always finds a balance.
+
+## Memory
+
+A gateway had limits for each server and for each link, and no total. Half of its machine's or container's memory is now shared out by `core/room`'s rule, when a request is admitted. An agent's call was measured at about six times its prompt, with the collector's headroom, so a request is charged four times.
+A prompt that arrives in slices is charged only once it is whole. Until then, each link's connection has its own limit. A long answer's text is not charged. The test is `TestAGatewayRefusesWhoeverWouldFillItsMemoryAndFinishesTheRest`.

@@ -88,6 +88,7 @@ type gateway struct {
 	engines   Engines
 	capacity  uint32
 	line      line
+	memory    memory
 	retention *retention.Client
 	log       *requestlog.Log
 	started   time.Time
@@ -122,6 +123,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	remembering.Go(func() { withdrawals.Follow(serving) })
 	g := &gateway{self: self, engines: engines, capacity: uint32(capacity), retention: client, started: time.Now()}
 	g.line.crowded, g.framesDue = engines.Crowded, make(chan struct{}, 1)
+	g.memory.size = self.Memory / 2
 	log, finishLog, err := requestlog.Open(self, engines.Log, client.Late)
 	if err != nil {
 		return err
@@ -133,6 +135,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	self.SetReady(g.readyForTaps)
 	self.SetDetails(node.Details{Answer: g.answer})
 	self.Gauge("gateway_running_exchanges", "Exchanges in the engine.", func() float64 { return float64(g.running.Load()) })
+	self.Gauge("gateway_memory_fullness", "The part of the memory for exchanges that they hold. From about 0.8, whoever holds most gets 429.", g.memory.fullness)
 	self.Gauge("gateway_retaining_frames", "Frames and large requests waiting for the vaults.",
 		func() float64 { return float64(g.retaining()) })
 

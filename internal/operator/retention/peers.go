@@ -23,6 +23,8 @@ import (
 const (
 	// maxChunks bounds a gateway's index, to about 1 GB. That is 20 GB of new text.
 	maxChunks = 1 << 24
+	// memoryPerChunk keeps it within an eighth of the gateway's memory too.
+	memoryPerChunk = 8 * 60
 	// A peer gets each pack at once, while the whole site stores at most listRate a second on average. Beyond that, packs
 	// share messages. Otherwise a large site's gateways would send each other more messages than they send the vaults.
 	listRate, listBurst = 10, 100

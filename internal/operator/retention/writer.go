@@ -243,6 +243,13 @@ func (w *Writer) RequestLater(request *link.Exchange) (retain func() *Confirmati
 	}, err
 }
 
+// Refuse is in place of Request, for one that will get no output. It stores nothing.
+func (w *Writer) Refuse(request *link.Exchange) {
+	w.arrivalsMu.Lock()
+	defer w.arrivalsMu.Unlock()
+	w.newExchange(request)
+}
+
 // newExchange notes a request's arrival. The caller holds arrivalsMu.
 func (w *Writer) newExchange(request *link.Exchange) *exchange {
 	w.bound.Store(max(w.bound.Load(), request.Number+1))
