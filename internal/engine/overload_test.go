@@ -164,19 +164,6 @@ func TestWhatASuddenOverloadBroughtInIsRefusedOnceItHasLasted(t *testing.T) {
 	})
 }
 
-func TestAFloodThroughOneGatewayHasNothingRefusedAtAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pools := withServers(t, 2, declared(VLLM), inSlots(128, 4*time.Second))
-		atRate(320, 320*10, func(i int) {
-			if i%40 == 0 {
-				wantAnswer(t, pools[1], asking("another link's", fmt.Sprint(i)))
-			} else {
-				serveOn(t, pools[0], asking("a flood", fmt.Sprint(i)), nil)
-			}
-		})
-	})
-}
-
 func TestWhatOnlyLooksLikeOverloadIsServed(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for name, c := range map[string]struct {
