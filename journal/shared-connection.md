@@ -42,7 +42,7 @@ If the server has no room for it just then, the answer moves. A break costs each
 | WebSocket, HTTP/2, or a port of its own? | One HTTP/1.1 request with two endless bodies | vLLM's server has no HTTP/2. This needs no new port, certificate or library, and the gateway's loop reads such a body already. |
 | Binary tokens? | Short events, within the stream's usual bytes | One path reads both kinds. Decoding them is 3% of a gateway's time. |
 | Is a proxy in between? | The server compares the address that the gateway claims with the one that it sees | A header such as `Via` is optional, and proxies differ in what they do with `Connection`. The price is that a network which changes the gateway's address gets no gain. |
-| The server's machine vanishes | New requests pass a connection that has been silent for 1 s since a request | On their own connections they find that out before they are sent, as before. `TCP_USER_TIMEOUT` would have ended answers that can outlast a short partition. |
+| The server's machine vanishes | New requests pass a connection that has been silent for 1 s since a request, and [the earlier ones leave it](bugs/vanished-server-held-new-requests.md) after 6 s | On their own connections they find that out before they are sent, as before. `TCP_USER_TIMEOUT` would have ended answers that can outlast a short partition. |
 | The gateway stalls | The plugin's streams wait once 1 MiB is unsent | That is what a full socket did. Hanging up would turn a pause into a break. |
 | Several API processes | No offer | The kernel gives a connection to one of them. Several connections for each gateway might serve, but we had no such server to try. |
 | Which releases get compact events? | Only 0.32.0 | They replace five names within vLLM, and that is the release that we can run. Others still share the connection, if the gateway's comparison passes. |
