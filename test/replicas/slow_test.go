@@ -19,7 +19,6 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -150,10 +149,8 @@ func TestEveryRequestIsServedThoughASlotTakesSeconds(t *testing.T) {
 					time.Sleep(2 * time.Second)
 				}
 				c.WantClean()
-				if err := fmt.Errorf("%d requests of 100 were refused", refused); refused > 10 || refused > 0 && each.sync < 400*ms {
-					t.Error(err)
-				} else if refused > 0 {
-					knownbug.MayShow(t, err, "were refused")
+				if refused > 0 {
+					t.Errorf("%d requests of 100 were refused", refused)
 				}
 			})
 		})

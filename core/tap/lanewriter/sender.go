@@ -166,7 +166,8 @@ func (s *Sender) maySign(now time.Duration) bool {
 		return true
 	}
 	sinceOldest, sinceLatest := now-uncommitted[0].signed, now-uncommitted[len(uncommitted)-1].signed
-	return len(uncommitted) < window && sinceOldest < keepAliveAfter && sinceLatest >= sinceOldest/overlap
+	heard := sinceOldest < keepAliveAfter || s.majorityAnswers(now) // A tap that is cut off must fall silent.
+	return len(uncommitted) < window && heard && sinceLatest >= sinceOldest/overlap
 }
 
 // Next returns what to send to replica i now, or nil. It signs a new head if the replica has been sent
