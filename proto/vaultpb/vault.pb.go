@@ -968,7 +968,9 @@ type Ack struct {
 	// About how many microseconds gateways have lately waited for this vault. They prefer the quicker vaults.
 	DelayMicros uint32 `protobuf:"varint,13,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
 	// Set in the first Ack, and whenever it has changed.
-	Space         *Space `protobuf:"bytes,14,opt,name=space,proto3" json:"space,omitempty"`
+	Space *Space `protobuf:"bytes,14,opt,name=space,proto3" json:"space,omitempty"`
+	// The vault is behind with its streams, but has synced some shards, perhaps of other calls, since it last said so.
+	Working       bool `protobuf:"varint,31,opt,name=working,proto3" json:"working,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,6 +1101,13 @@ func (x *Ack) GetSpace() *Space {
 		return x.Space
 	}
 	return nil
+}
+
+func (x *Ack) GetWorking() bool {
+	if x != nil {
+		return x.Working
+	}
+	return false
 }
 
 // Space says how much of a vault is left to share out among clients.
@@ -1971,7 +1980,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_extents\"\xa5\x03\n" +
+	"\b_extents\"\xbf\x03\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tstands_in\x18\x14 \x01(\bR\bstandsIn\x12\x1a\n" +
 	"\brefilled\x18\x15 \x01(\bR\brefilled\x12\x16\n" +
@@ -1991,7 +2000,8 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\arefused\x18\v \x03(\x04R\arefused\x12!\n" +
 	"\foldest_epoch\x18\f \x01(\x04R\voldestEpoch\x12!\n" +
 	"\fdelay_micros\x18\r \x01(\rR\vdelayMicros\x12\"\n" +
-	"\x05space\x18\x0e \x01(\v2\f.vault.SpaceR\x05space\"/\n" +
+	"\x05space\x18\x0e \x01(\v2\f.vault.SpaceR\x05space\x12\x18\n" +
+	"\aworking\x18\x1f \x01(\bR\aworking\"/\n" +
 	"\x05Space\x12\x12\n" +
 	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\"=\n" +

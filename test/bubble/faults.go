@@ -218,12 +218,19 @@ func (c *Cluster) SlowDisk(each time.Duration, who ...string) {
 	c.each("slow the disk of", who, func(h *host) { h.SetSyncTime(each) })
 }
 
-// MendDisk undoes FillDisk, KeepDiskFull, HangDisk and SlowDisk.
+// SlowWrites makes every byte that nodes write take some time, until MendDisk.
+func (c *Cluster) SlowWrites(each time.Duration, who ...string) {
+	c.t.Helper()
+	c.each("slow the writes of", who, func(h *host) { h.SetByteTime(each) })
+}
+
+// MendDisk undoes SlowWrites, FillDisk, KeepDiskFull, HangDisk and SlowDisk.
 func (c *Cluster) MendDisk(who ...string) {
 	c.t.Helper()
 	c.each("mend the disk of", who, func(h *host) {
 		h.Drive.SetFree(1 << 30)
 		h.SetHung(false)
+		h.SetByteTime(0)
 		h.SetSyncTime(0)
 	})
 }

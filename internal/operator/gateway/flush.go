@@ -223,7 +223,8 @@ func (c *conn) beginFlush(r round) {
 		n, size := nextFrame(c.self.Accord(), c.self.Epoch(), pieces)
 		f.frames, c.window.flushed = f.frames+1, c.window.flushed+uint64(n)
 		f.last, pieces = link.Frame{Number: f.frames, Pieces: pieces[:n]}, pieces[n:]
-		p := pendingFrame{number: f.frames, flushed: r.start, due: due, terms: c.self.Accord().AmendmentCount()}
+		c.offered.Add(uint64(size))
+		p := pendingFrame{number: f.frames, flushed: r.start, mark: c.mark(), due: due, terms: c.self.Accord().AmendmentCount()}
 		p.early = size+pieceWeight*n > earlyFrame
 		p.confirmed = c.writer.BeginFrame(&f.last)
 		p.stored, p.size, p.queued = p.confirmed.Pending(), size, time.Now()

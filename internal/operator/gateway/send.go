@@ -34,6 +34,7 @@ type pendingFrame struct {
 	data      []byte        // encoded for the tap
 	prompts   []uint32      // see [link.Frame.PromptTokens]
 	flushed   time.Time     // when its flush began
+	mark      mark          // then
 	queued    time.Time     // when its shards were
 	due       time.Time     // as in conn
 	gather    time.Duration // how seldom the tap should send requests, or 0
@@ -118,6 +119,8 @@ type sender struct {
 	sent      time.Time // when any message was last sent
 	skip      int       // how many more looks need send no heartbeat
 	toldReady bool
+	covered   mark // of the frame that was last confirmed
+	late      bool // that frame waited for longer than vaultWait
 
 	// These are as last sent.
 	refusing, unused, stuck bool
@@ -201,7 +204,7 @@ func (s *sender) addWord(m *linkpb.Message, f *pendingFrame) {
 	if f.renewed > 0 {
 		return
 	}
-	m.Behind = s.tooLate(f.due)
+	m.Behind, s.covered, s.late = s.tooLate(f.due), f.mark, s.used.Sub(f.flushed) > vaultWait
 	s.observeRetained(f.flushed)
 	s.trace.Retained(f.number)
 	if f.stored {
@@ -244,7 +247,7 @@ func (s *sender) post(m *linkpb.Message) error {
 	if s.unused {
 		s.skip += int(link.UnusedPause / link.HeartbeatInterval)
 	}
-	m.Refusing, m.Capacity, m.Lacks, m.Begun, m.TakesSeeds = s.refusing, s.capacity, s.lacks, s.begun.Load(), s.takesSeeds()
+	m.Refusing, m.Capacity, m.Lacks, m.Begun, m.TakesSeeds = s.refusing, s.capacity, s.lacks, s.begunToTell(), s.takesSeeds()
 	s.outbox.begun.Store(m.Begun)
 	s.outbox.sent.Store(s.sent.UnixNano())
 	if s.sent.Before(s.gatherUntil) { // Requests cost much less in a bunch than one by one.

@@ -64,7 +64,7 @@ func (v *vaultQueue) prompt() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	late := len(v.sent) > 0 && time.Since(v.sent[0].sentAt) > v.client.lateAfter(v.large == nil)
-	return !late && health(v.health.Load()) == hasSpace
+	return !late && v.state() == hasSpace
 }
 
 // A hedge sends one segment's blocks to the vaults, and begins the segment's twin if they are late. It outlives the

@@ -58,7 +58,7 @@ func (v *vaultQueue) overall() health {
 	if v.retired() {
 		return unavailable
 	}
-	return health(min(v.health.Load(), v.queueFor(true).health.Load()))
+	return min(v.state(), v.queueFor(true).state())
 }
 
 // saysOutOfSpace reports whether the vault runs, and has no space. A full vault ends each new stream at once, so one that
@@ -97,8 +97,8 @@ type vaultQueue struct {
 	client  *Client
 	ctx     context.Context
 	retire  context.CancelFunc // stops the queue
-	health  atomic.Int32
-	brokeAt atomic.Uint64 // Client.breaks, just after its stream last broke
+	health  atomic.Int32       // as the vault says
+	brokeAt atomic.Uint64      // Client.breaks, just after its stream last broke
 	// outOfSpace says that the vault has used up half of its reserve, or has ended the stream because it has used it all.
 	outOfSpace  atomic.Bool
 	takesSeeds  atomic.Bool   // even so, as of its last Ack
@@ -111,6 +111,11 @@ type vaultQueue struct {
 	free, used  atomic.Int64  // likewise
 	// Each vault has a second queue, with a stream of its own, so that no frame waits behind a large request.
 	large *vaultQueue // nil in that second queue
+	other *vaultQueue // the second in the first, and the first in the second
+
+	// See busy.go.
+	idle       atomic.Int32 // in ticks
+	behindThen atomic.Bool
 
 	acked []queuedShard // scratch space for whoever reads the stream
 
@@ -123,7 +128,6 @@ type vaultQueue struct {
 	sent        []queuedShard // sent on the current stream and not acknowledged, oldest first
 	sentBytes   int           // the size of sent
 	behind      bool          // the last flush could not send everything
-	progress    int64         // the last tick at which the vault acknowledged shards, or had none outstanding
 	ackedAt     time.Time     // when it last acknowledged shards
 	longQuiet   time.Duration // about the longest that it has lately been quiet: see silence.go
 	stalledAt   time.Time     // when it last came out of a quiet that made it unsteady
@@ -137,7 +141,8 @@ type vaultQueue struct {
 func (c *Client) connect(id vaultID) *vaultQueue {
 	v := &vaultQueue{vaultID: id, client: c}
 	v.ctx, v.retire = context.WithCancel(c.ctx)
-	v.large = &vaultQueue{vaultID: id, client: c, ctx: v.ctx}
+	v.large = &vaultQueue{vaultID: id, client: c, ctx: v.ctx, other: v}
+	v.other = v.large
 	go v.run()
 	go v.large.run()
 	return v
@@ -203,19 +208,10 @@ func (v *vaultQueue) abandon(p queuedShard) {
 	}
 }
 
-// expire fails the writes that have waited longer than failTicks, and marks a stalled vault as unavailable.
+// expire fails the writes that have waited longer than failTicks.
 func (v *vaultQueue) expire(now int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	stall := int64(stallTicks)
-	if v.large == nil { // This is the queue of large requests, whose syncs take longer.
-		stall *= 2
-	}
-	if !v.owesAck() {
-		v.progress = now
-	} else if now-v.progress > stall {
-		v.health.Store(int32(unavailable))
-	}
 	for _, shards := range [][]queuedShard{v.sent, v.queued} {
 		for _, p := range shards {
 			if now-p.stripe.queuedAt <= failTicks {
@@ -346,12 +342,13 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, before uint64, ack *vaultp
 	if ack.NearlyFull {
 		now = nearlyFull
 	}
-	if n > 0 || len(v.sent) == 0 {
-		v.progress = v.client.now.Load()
-	} else if health(v.health.Load()) == unavailable { // A vault whose disk hangs still sends news.
-		now = unavailable
+	was := v.overall()
+	if n > 0 || ack.Working { // A vault whose disk hangs still sends other news.
+		v.noteProgress(ack.Working || v.lastWait > behindAfter)
+	} else if len(v.sent) == 0 {
+		v.idle.Store(0)
 	}
-	changed := health(v.health.Swap(int32(now))) != now
+	changed := health(v.health.Swap(int32(now))) != now || v.overall() != was
 	behind := v.behind || v.stream == nil
 	v.stream = stream // A full vault sends no first Ack, so nothing is ever sent to it.
 	v.mu.Unlock()

@@ -267,6 +267,9 @@ func (w *Writer) arrive(request *link.Exchange, charge bool) (x *exchange, large
 		return x, large, err
 	}
 	x.client = w.ClientOf(request)
+	if large && w.client.largeQueue.full(x.client) {
+		return x, large, ErrBacklog
+	}
 	err := w.client.rations.admit(x, charge)
 	if err != nil {
 		w.client.overShare.Add(1)

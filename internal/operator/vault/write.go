@@ -43,7 +43,11 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	c.unheard.Store(s.askedTaps != nil && s.provisional.Load())
 	go func() { c.fail(c.commitAll()) }()
 	// Send the first Ack at once, and afterwards tell an idle gateway when the vault's free space changes state.
-	for pause := time.Duration(0); sleep.Beat(c.ctx, pause); pause = sleep.Tick {
+	// A gateway that waits behind others must also hear that the vault is busy, and not dead.
+	for pause, syncs := time.Duration(0), s.store.Syncs(); sleep.Beat(c.ctx, pause); pause = sleep.Tick {
+		before := syncs
+		syncs = s.store.Syncs()
+		c.working.Store(syncs > before && max(s.smallWrites.Behind(), s.largeWrites.Behind()) > sleep.Tick)
 		c.acknowledge(0, nil)
 	}
 	return context.Cause(c.ctx)
@@ -58,6 +62,7 @@ type writeCall struct {
 	// Only this gateway may know that the vault's folder lacks something, so a provisional vault hears it out first.
 	unheard atomic.Bool
 	pinged  atomic.Bool
+	working atomic.Bool // for the next Ack
 
 	message vaultpb.Shards // belongs to the loop
 
@@ -204,7 +209,7 @@ func (c *writeCall) acknowledge(shards int, refused []int) {
 	*ack = vaultpb.Ack{
 		Synced: c.synced + uint64(shards), NearlyFull: now.nearlyFull, OutOfSpace: now.outOfSpace, TakesSeeds: now.takesSeeds,
 		Withholding: now.withholding, Refilled: now.refilled, StandsIn: now.standsIn,
-		OldestEpoch: now.oldestEpoch, DelayMicros: now.delayMicros,
+		OldestEpoch: now.oldestEpoch, DelayMicros: now.delayMicros, Working: c.working.Swap(false),
 	}
 	for _, position := range refused {
 		ack.Refused = append(ack.Refused, c.synced+uint64(position))
@@ -221,7 +226,7 @@ func (c *writeCall) acknowledge(shards int, refused []int) {
 	if left := c.Vault.left.Load(); left != c.left {
 		c.left, ack.Space = left, left
 	}
-	changed := !c.begun || shards > 0 || now != c.told || len(ack.Lost) > 0 || ack.Space != nil
+	changed := !c.begun || shards > 0 || now != c.told || len(ack.Lost) > 0 || ack.Space != nil || ack.Working
 	if wanted := c.pinged.Swap(false); c.ctx.Err() == nil && (changed || wanted) {
 		if err := c.stream.SendMsg(ack); err != nil {
 			c.fail(err)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -24,6 +25,7 @@ type Machine struct {
 	ip       net.IP
 	skew     atomic.Int64 // of its wall clock, in nanoseconds
 	syncTime atomic.Int64 // likewise
+	byteTime atomic.Int64 // likewise
 	distance atomic.Int64 // likewise
 
 	// The data folder is on Drive, except for a few caches that nodes write with package os. Those are in Dir, which is real.
@@ -72,6 +74,9 @@ func (m *Machine) SetHung(hung bool) { m.net.change(func() { m.hung = hung }) }
 
 // SetSyncTime sets how long each sync on the machine's drive takes.
 func (m *Machine) SetSyncTime(d time.Duration) { m.syncTime.Store(int64(d)) }
+
+// SetByteTime sets how long each byte takes to be written to an open file. Zeros at the end of a write are free.
+func (m *Machine) SetByteTime(d time.Duration) { m.byteTime.Store(int64(d)) }
 
 // SetSkew sets how far ahead the machine's wall clock is.
 func (m *Machine) SetSkew(ahead time.Duration) { m.skew.Store(int64(ahead)) }
@@ -270,6 +275,9 @@ type file struct {
 }
 
 func (f file) WriteAt(data []byte, offset int64) (n int, _ error) {
+	if each := f.p.byteTime.Load(); each > 0 {
+		time.Sleep(time.Duration(each * int64(len(bytes.TrimRight(data, "\x00")))))
+	}
 	err := f.p.Use(func() (err error) {
 		n, err = f.File.WriteAt(data, offset)
 		return err

@@ -54,7 +54,7 @@ type Store struct {
 	floor          floor
 	spares         spares
 	bytes          int64
-	syncs          uint64
+	syncs          atomic.Uint64
 	losses         uint64                  // see Stats
 	returns        uint64                  // see Stats
 	unverified     int                     // see Stats
@@ -394,7 +394,10 @@ func (s *Store) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return Stats{
-		Files: len(s.files), Bytes: s.bytes, Spare: s.spares.bytes, Syncs: s.syncs, Losses: s.losses, Returns: s.returns,
+		Files: len(s.files), Bytes: s.bytes, Spare: s.spares.bytes, Syncs: s.Syncs(), Losses: s.losses, Returns: s.returns,
 		Unverified: s.unverified, Floor: s.floor.born, HighestFloor: s.floor.highest, Falls: s.floor.falls,
 	}
 }
+
+// Syncs returns how many groups of shards have been synced. It never waits.
+func (s *Store) Syncs() uint64 { return s.syncs.Load() }
