@@ -83,7 +83,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [speed](speed.md) | What was in the way? | One goroutine, the price of a frame, and waking threads |
 | [batching](batching.md) | How long may a frame wait to fill? | A little longer than the vaults take over one. **Replaced by [rounds](rounds.md)** |
 | [rounds](rounds.md) | Should frames leave by the clock, or as soon as they can? | By the clock: every 8 ms, or 4 if the links are few. **[intake](intake.md) widened that** |
-| [rounds-by-load](rounds-by-load.md) | How long should a round be, and which loop flushes it? | 4 ms, unless something is behind or the vaults are near; one loop, with large frames aside |
+| [rounds-by-load](rounds-by-load.md) | How long should a round be, and which loop flushes it? | 4 ms, unless something is behind or the vaults are near; one loop, with large frames aside. **Its lengths were replaced by [rests](rests.md)** |
+| [rests](rests.md) | Can one rule time the rounds, and do self-clocking or spare shards help? | A flush is paid for with a rest; self-clocking gains nothing, and a spare shard 1 ms for a quarter more disk |
 | [gateway-account](gateway-account.md) | Where does the time of gateways and vaults go, and what stands in the way? | Compression, reading, and nine writes and syncs in each round; a sixth of it went |
 | [numbered-words](numbered-words.md) | What is cheaper than searching for matches? | A dictionary of words, which is better on prose and worse on code |
 | [compression](compression.md) | What is the cheapest coding within the vaults' limit? | Our own, which looks for matches only where words begin; on a busy machine only instructions count |
@@ -120,6 +121,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [retaining-a-frame](retaining-a-frame.md) | Why does retaining take three times a round trip? | Two slow vaults in one stripe, and cache misses; so gateways prefer quick vaults, and tokens gather in a table |
 | [reused-files](reused-files.md) | How can a vault write over old files, when their shards are valid and their time is up? | Mask each file with a key that only its name has. **From level 2 the key is [in the file](sifting.md#keys-in-the-files)** |
 | [sifting](sifting.md) | How does text go on time when its file also has text of a later term? | The file is copied without it, an epoch later |
+| [busy-vaults](busy-vaults.md) | How does a gateway tell a busy vault from a dead one? | By any progress; and it stores nothing twice on vaults that are behind |
 | [silent-vaults](silent-vaults.md) | How soon can a gateway give up on a rack, without false alarms? | After 40 ms, if that is unusual for the rack, and the other vaults are steady |
 | [shared-syncs](shared-syncs.md) | Why did two gateways cost a vault two syncs in each round? | It began at the first message. It now waits briefly for those that usually come |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |

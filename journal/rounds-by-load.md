@@ -1,5 +1,7 @@
 # One loop for a gateway's frames, and rounds that follow the load
 
+**The rules for a round's length were replaced by [rests](rests.md).**
+
 ## The problem
 
 A request took 278 µs in a gateway at 20,000 a second, of which the stand-in takes 85. Each link had a goroutine and a timer for its frames, and each segment of requests a goroutine to compress it.

@@ -9,7 +9,6 @@ These are among [the known issues](../../docs/known-issues.md).
 - [An epoch that is audited late cannot be followed up](late-audit-has-no-follow-ups.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [Gateways swing around the ring when two vaults are saturated](gateways-swing-around-the-ring.md)
-- [A record that is held back waits for two commits](held-record-waits-for-two-commits.md)
 - [Readings wait for seconds behind votes (open in part)](readings-wait-behind-votes.md)
 
 ## Not bugs, but limits
@@ -754,6 +753,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [An overloaded tap refused late, or never, and stayed down afterwards](tap-guesses-at-overload.md)
 - [One key took a link's whole quota or rate, and a burst of long streams closed the link](one-key-takes-the-quota.md)
 - [A tap's limits on memory ignored its machine](memory-limits-ignore-the-machine.md)
+- [Busy vaults were taken for dead](busy-vaults-taken-for-dead.md)
+- [A record that is held back waits for two commits](held-record-waits-for-two-commits.md)
 - [Closing a connection reset its last answer](closing-resets-its-answer.md)
 - [An orderly restart cut the downloads that HAProxy still held](restart-cuts-what-haproxy-holds.md)
 - [A drain did not wait for a balancer whose address was not private](drain-ignores-a-balancer-at-a-public-address.md)

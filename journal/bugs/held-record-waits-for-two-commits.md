@@ -6,6 +6,6 @@
 
 **Cause.** A commit can take two syncs, which is 800 ms. A tap signs no new batch once its oldest has waited 250 ms (`maySign`). A record that comes just after that waits 550 ms to be signed, and 800 for its own commit. A tap refuses once a record has waited 1,300.
 
-**Not fixed.** With 500 ms in place of 250 there, four runs of four passed. But that limit also decides how soon the replicas find a tap silent if it cannot commit, and the tests of fencing have not run with it.
+**Fix.** A tap goes on signing for as long as a majority answers. It sends keep-alives under the same condition, so one that is cut off falls silent as soon as before.
 
-**Test.** The same one. In that case alone, up to ten refusals in a hundred are now a failure that may show.
+**Test.** The same one, which now allows no refusal.

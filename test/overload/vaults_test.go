@@ -11,14 +11,14 @@ import (
 
 // The vaults' disks are slow, and one link's clients send several times what they can store.
 func TestBusyVaultsStayInServiceAndSlowAdmission(t *testing.T) {
-	for name, c := range map[string]struct{ size, rate int }{"large prompts": {80_000, 60}, "small prompts": {30_000, 200}} {
+	for name, c := range map[string]struct{ size, rate int }{"large prompts": {80_000, 100}, "small prompts": {50_000, 170}} {
 		t.Run(name, func(t *testing.T) { bubble.Test(t, func(t *testing.T) { floodTheVaults(t, c.size, c.rate) }) })
 	}
 }
 
 func floodTheVaults(t *testing.T, size, rate int) {
 	c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=30s", "--samples=2")
-	c.SlowWrites(time.Microsecond, "vault")
+	c.SlowWrites(500*time.Nanosecond, "vault")
 	stopFlood := c.StartLoad(bubble.Load{Rate: float64(rate), To: []string{"tap-0"}, Body: func(n int) string {
 		random, prompt := rand.New(rand.NewPCG(uint64(n), 0)), make([]byte, size)
 		for i := range prompt {
@@ -27,7 +27,7 @@ func floodTheVaults(t *testing.T, size, rate int) {
 		return bubble.Request(string(prompt), 2, true)
 	}})
 	stopOther := c.StartLoad(bubble.Load{Rate: 2, To: []string{"tap-1"}})
-	time.Sleep(8 * time.Second)
+	time.Sleep(6 * time.Second)
 	other, flood := stopOther(), stopFlood()
 	c.MendDisk("vault")
 
