@@ -67,6 +67,25 @@ It removes the count of busy links, the rate of text, the lateness, the gateways
 
 **Fewer messages.** A frame with 96 pieces used to be due at once. Now only a first or a last piece makes it so, or 1,024 pieces, and others gather for 10 ms. A link with few, long answers thus sends 100 frames a second, and not 250. A link with 625 requests a second has a first or last piece in nearly every round, and saves nothing.
 
+## The rule by itself
+
+`46040e70` and `8e3ea81c` took turns, or ran side by side with `--distance`, in trials of 4 to 8 s of `tapseal bench`. Times are added ms. No run below had 0.2 cores stolen, and none lost a request.
+
+| | Before | After |
+|---|---|---|
+| 500 a second, on twelve cores: first token, median | 8.9, 8.5, 8.8 | **4.8, 4.5, 4.5** |
+| p99 | 14.1, 13.9, 14.0 | 11.7, 8.8, 10.1 |
+| Added cores | 2.4, 2.3, 2.3 | 3.2, 3.0, 3.1 |
+| Shards for each new byte | 0.61, 0.62, 0.61 | 0.64, 0.65, 0.64 |
+| `--distance --rate 120`: median | 11.2, 10.8, 10.6 | 10.4, 10.7, 9.7 |
+| p99 | 21.0, 18.6, 25.3 | 21.1, 14.4, 26.4 |
+| The longest gap, p99 | 14.4, 6.2, -0.4 | 15.0, 11.9, 4.1 |
+| Frames a second | 241, 239, 262 | 200, 221, 217 |
+| `--distance`, one run: median; p99; longest gap | 13.0; 19.7; 8.9 | 13.6; 20.0; 12.2 |
+
+So a light load has its 4 ms back, for 0.75 of a core. **A usual link of a fleet gains nothing,** and gathering adds about 4 ms to a stream's longest gap.
+Two more runs of `--distance`, and three at 500 a second, were on hosts that withheld 0.7 to 21 cores. They say nothing of the rule.
+
 ## Spare shards
 
 A write must bear the loss of any rack, and of any three vaults. With three racks, more than nine shards put four in one rack, and then five shards must be confirmed outside it.
@@ -85,7 +104,7 @@ So the spare that suits three racks is a sturdier code on the same nine vaults, 
 | 5+4 | 13.6 | 20.0 | 6.1 | 0.91 |
 | 4+5 | 12.1 | 18.6 | 5.2 | 1.12 |
 
-**That is about 1 ms of 13 for a quarter more disk,** which would miss the target for storage. It is not adopted, and is in `experiments/rounds/spare-shard.patch`.
+**That is about 1 ms of 13 for a quarter more disk,** which would miss the target for storage. On 64 links of a fleet, one run of it added 13.7 ms, where 5+4 added 14.9 and 16.0. It is not adopted, and is in `experiments/rounds/spare-shard.patch`.
 
 ## What stands in the way
 
