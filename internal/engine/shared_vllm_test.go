@@ -9,15 +9,19 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os/exec"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/checkout"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -31,6 +35,7 @@ func mixedExchanges(m *wire.Model) (all []*link.Exchange) {
 	for _, prompt := range []string{
 		plainPrompts[0], plainPrompts[1], continuedPrompt, featurePrompts[wire.Tools], featurePrompts[wire.ResponseFormat],
 		`{"tool_choice":"required",` + featurePrompts[wire.Tools][1:],
+		`{"parallel_tool_calls":false,` + featurePrompts[wire.Tools][1:],
 		`{"stop":["e ","of"],` + chat,
 		`{"task":{"max_tokens":40,"notes_stop":true},"stop":["e ","of"],` + chat,
 		`{"task":{"n":3,"max_tokens":12},` + chat,
@@ -89,15 +94,26 @@ func awaitShared(t *testing.T, pool *Pool) (c *sharedConn) {
 
 func TestVLLMGivesTheSameEvidenceOnASharedConnectionEvenIfThatBreaks(t *testing.T) {
 	longtest.Only(t)
-	for name, flags := range map[string][]string{"content": nil, "reasoning": {"--reasoning-parser", "qwen3"}} {
+	for name, config := range map[string]enginetest.Config{
+		"content":        {Slots: 64},
+		"reasoning":      {Slots: 64, Flags: []string{"--reasoning-parser", "qwen3"}},
+		"newest release": {Slots: 1, Portable: true},
+	} {
 		t.Run(name, func(t *testing.T) {
-			server := enginetest.Start(t, enginetest.Config{VLLM: true, Slots: 64, Flags: append(flags, "--api-key", "key")})
-			s, m := mustServer(t, server.URL, Options{Key: "key"}), declared(VLLM)
+			if config.Portable {
+				installNewestVLLM(t)
+			}
+			config.VLLM, config.Flags = true, append(config.Flags, "--api-key", "key")
+			server := enginetest.Start(t, config)
+			s, m := mustServer(t, server.URL, Options{Key: "key", Timeout: 10 * time.Minute}), declared(VLLM)
 			m.Name, m.Context, m.TokenWork = "wordnet", enginetest.Context, 1000
 			if err := s.addKnownAnswer(t.Context(), m, wire.KnownAnswer{Prompt: plainPrompts[0]}); err != nil {
 				t.Fatal(Explain(err))
 			}
 			pool, all := newPool(t, m, 0, s), mixedExchanges(m)
+			if config.Portable { // An interpreter gives it 15 tokens a second.
+				all = slices.DeleteFunc(all, func(x *link.Exchange) bool { return x.TextSalt[0]%4 != 2 })
+			}
 			c := awaitShared(t, pool)
 			sharing := pool.list()[0].sharing.Swap(nil)
 			want := answersOf(pool, all, func() {})
@@ -122,7 +138,7 @@ func TestVLLMGivesTheSameEvidenceOnASharedConnectionEvenIfThatBreaks(t *testing.
 			}
 			var pieces atomic.Int64
 			compare("after a break", func() {
-				if pieces.Add(1) == 200 {
+				if pieces.Add(1) == 3*int64(len(all)) {
 					go c.conn.Close()
 				}
 			})
@@ -131,7 +147,7 @@ func TestVLLMGivesTheSameEvidenceOnASharedConnectionEvenIfThatBreaks(t *testing.
 			}
 
 			events := chatOn(t, awaitShared(t, pool), s.ownHeader(), `"stream":true`)
-			if text := map[string]string{"content": `","",-`, "reasoning": `,"","`}[name]; bytes.Count(events, []byte(text)) < 5 {
+			if text := map[bool]string{false: `","",-`, true: `,"","`}[name == "reasoning"]; bytes.Count(events, []byte(text)) < 5 {
 				t.Errorf("the events are not compact:\n%s", events)
 			}
 			if whole := chatOn(t, awaitShared(t, pool), s.ownHeader(), `"stream":false`); !bytes.Contains(whole, []byte(`"token":"token_id:`)) {
@@ -145,6 +161,22 @@ func TestVLLMGivesTheSameEvidenceOnASharedConnectionEvenIfThatBreaks(t *testing.
 			}
 		})
 	}
+}
+
+// installNewestVLLM has the test's servers run the newest release that the plugin knows.
+func installNewestVLLM(t *testing.T) {
+	venv, dir := enginetest.VLLMDir(t)+"/venv", t.TempDir()
+	for _, args := range [][]string{
+		{venv + "/bin/python", "-m", "pip", "install", "--no-cache-dir", "--no-deps", "--target", dir, "triton==3.9.0"},
+		{checkout.Path("test/gpu/testdata/newest-vllm.sh"), venv, dir},
+	} {
+		if out, err := exec.CommandContext(t.Context(), args[0], args[1:]...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", args, err, out)
+		}
+	}
+	t.Setenv("PYTHONPATH", dir)
+	t.Setenv("TRITON_HOME", dir)
+	t.Setenv("TRITON_INTERPRET", "1")
 }
 
 // chatOn returns the body of the response to a short chat.

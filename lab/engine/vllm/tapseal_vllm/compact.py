@@ -23,9 +23,9 @@ class Token:
     arguments: dict[str, Any]  # from which the stock log-probabilities can still be made
     logprobs: tuple[float, ...]  # its own, and the runner-up's if that is wanted
     event: str
-    finish_reason = None
+    finish_reason, tool_calls, choices = None, (), (None,)  # as vLLM's loop reads them
 
-    def model_dump_json(self, exclude_unset: bool) -> str:
+    def model_dump_json(self, **_: bool) -> str:
         return self.event
 
 
@@ -39,9 +39,8 @@ def install(chat: Any) -> None:
     """Takes the server's OpenAIServingChat."""
     from vllm.entrypoints.openai.chat_completion import serving
 
-    stock_generate = chat.chat_completion_stream_generator
-    stock_logprobs, stock_choice = chat._create_chat_logprobs, serving.ChatCompletionResponseStreamChoice
-    stock_filter, stock_chunk = serving.maybe_filter_parallel_tool_calls, serving.ChatCompletionStreamResponse
+    stock_generate, stock_logprobs = chat.chat_completion_stream_generator, chat._create_chat_logprobs
+    stock_choice, stock_chunk = serving.ChatCompletionResponseStreamChoice, serving.ChatCompletionStreamResponse
 
     def generate(request: Any, *more: Any, **named: Any) -> Any:
         if stream := streams.current.get():
@@ -70,13 +69,9 @@ def install(chat: Any) -> None:
             given["logprobs"] = stock_logprobs(**token.arguments)
         return stock_choice(**given)
 
-    def filter_calls(item: Any, request: Any) -> Any:
-        return item if type(item) is Token else stock_filter(item, request)
-
     def make_chunk(**given: Any) -> Any:
         choices = given["choices"]
         return choices[0] if choices and type(choices[0]) is Token else stock_chunk(**given)
 
-    chat.chat_completion_stream_generator = generate
-    chat._create_chat_logprobs, serving.ChatCompletionResponseStreamChoice = make_logprobs, make_choice
-    serving.maybe_filter_parallel_tool_calls, serving.ChatCompletionStreamResponse = filter_calls, make_chunk
+    chat.chat_completion_stream_generator, chat._create_chat_logprobs = generate, make_logprobs
+    serving.ChatCompletionResponseStreamChoice, serving.ChatCompletionStreamResponse = make_choice, make_chunk

@@ -4,7 +4,7 @@ import vllm
 
 OLDEST, NEWEST = (0, 32), (0, 36)
 ARITHMETIC = "0.32.0"  # another may vary in places that the self-test does not reach
-CHAT_LOOPS = ("0.32.0",)  # whose loop over a chat's tokens compact.py has been tested with; others send stock events
+CHAT_LOOPS = "0.32.0", "0.36.0"  # compact.py has been tested with these; others send stock events
 
 
 def series() -> tuple[int, int]:
