@@ -18,7 +18,21 @@ Nothing depends on it: a request that cannot share takes a connection of its own
 | **And compact events** | **169, 171, 173** | Yes |
 | And Python's collector run at 20,000 new objects, not 700 | 153, 151, 150 | No. It would keep garbage 28 times as long, and we did not measure that with large requests |
 
-Of what is left, 29% is decoding the engine's messages, 24% vLLM's output processor, and 17% its loop over a chat's tokens, with the parsers. The plugin's own code is about 6%.
+Of what is left, 29% is decoding the engine's messages, 24% vLLM's output processor, and 17% its loop over a chat's tokens, with the parsers. The plugin's own code is about 6%. The client in these runs was a script, and not a gateway.
+
+**The gateway,** in µs of its whole process for each token. A whole cluster ran on four cores of an otherwise quiet EPYC VM, with the reference load and mock servers that take a step every 20 ms.
+All three columns read in one loop. Every sample matched. † marks a run in which the cores were full, and the cluster lost requests.
+
+| Streams, servers | A connection each | One connection, with stock events | **And compact events** | Our target |
+|---|---|---|---|---|
+| 1,000, 8 | 18.6, 21.5†, 19.3 | 9.7, 15.1, 13.6 | **11.5, 11.7, 12.2** | 10 |
+| 2,000, 16 | Not run | 9.5, 10.5†, 11.2† | **8.3, 8.8†, 8.9** | 7 |
+| 512, 256 | 20.4, 28.4, 29.0 | Not run | **26.4, 25.5, 24.5** | |
+
+So the connection gains a third, and compact events about 2 µs more. With two streams to a server, sharing gains little. The first run of the first two columns found the host quieter than the others did, though it withheld no time in any.
+
+**Both targets were missed in these runs.** On a busier machine, in turn with 12.1 and 11.7 at 1,000 streams, a gateway with the stand-in inside, which reads no stream at all, took 8.6 and 8.1. So most of the cost is now rounds, vaults and the scheduler.
+In a profile, all reading and checking of tokens is 29%, and each request's own work in the adapter 14%. Within those, this connection's frames, its decoder and its writes are 7% of the whole.
 
 ## When it breaks
 
@@ -45,7 +59,7 @@ If the server has no room for it just then, the answer moves. A break costs each
 | The server's machine vanishes | New requests pass a connection that has been silent for 1 s since a request, and [the earlier ones leave it](bugs/vanished-server-held-new-requests.md) after 6 s | On their own connections they find that out before they are sent, as before. `TCP_USER_TIMEOUT` would have ended answers that can outlast a short partition. |
 | The gateway stalls | The plugin's streams wait once 1 MiB is unsent | That is what a full socket did. Hanging up would turn a pause into a break. |
 | Several API processes | No offer | The kernel gives a connection to one of them. Several connections for each gateway might serve, but we had no such server to try. |
-| Which releases get compact events? | Only 0.32.0 | They replace five names within vLLM, and that is the release that we can run. Others still share the connection, if the gateway's comparison passes. |
+| Which releases get compact events? | 0.32.0 and 0.36.0 | They replace four names within vLLM, and those are the releases that we can run. The code that suited the first would not have loaded on the second. Others still share the connection, if the gateway's comparison passes. |
 
 ## Wrong guesses
 
@@ -57,8 +71,8 @@ If the server has no room for it just then, the answer moves. A break costs each
 
 ## How it was checked
 
-`internal/engine/shared_vllm_test.go` gives a real vLLM 68 exchanges in three ways: stock, shared, and shared with a break. They have tools, schemas, stop strings, several choices, log-probabilities, refusals and answers that earn, with and without a parser of reasoning.
-All the pieces are equal. Its request for embeddings is only refused, since the test model has none. Those never share a connection.
+`internal/engine/shared_vllm_test.go` gives a real vLLM 72 exchanges in three ways: stock, shared, and shared with a break. They have tools, schemas, stop strings, several choices, log-probabilities, refusals and answers that earn, with and without a parser of reasoning.
+All the pieces are equal, as are those of 18 exchanges on 0.36.0. Its request for embeddings is only refused, since the test model has none. Those never share a connection.
 
 By hand, a whole cluster served 79 of 79 requests, with no mismatch, in each of four settings: over TLS; the same with the connection reset three times; with the plugin from before this change; and with the gateway of 0.2.0.
-It has not run on a GPU, or on a later vLLM.
+It has not run on a GPU.
