@@ -1,5 +1,7 @@
 # What a real engine's stream costs a gateway
 
+**A loop and a shared connection were built later: see [one-reading-loop](one-reading-loop.md).**
+
 **The problem.** The stand-in runs inside the gateway, so no benchmark paid for HTTP, server-sent events or JSON. [One run with llama-server](sizing.md) put those at 50 µs a token.
 We wanted that several times cheaper. **It is 10 to 30% cheaper,** and about twice what it costs only to read the sockets.
 

@@ -10,7 +10,7 @@ import (
 )
 
 // This file reads many streams in one pass. A goroutine for each would wake for every token, and find its stack and its
-// buffers out of the processor's caches. See journal/engines-streams.md.
+// buffers out of the processor's caches. See journal/one-reading-loop.md.
 
 const (
 	// After a pass the loop rests, so that the next finds more to do. It starts again restFactor times that pass's length after
