@@ -251,6 +251,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [engine-cost](engine-cost.md) | What does the audit cost such a server? | About 11% of its throughput on a tiny model, nearly all for log-probabilities, which misses the target of 10% |
 | [deployed-path](deployed-path.md) | How are the deployed path and its overload measured, with no accelerators? | The stand-in speaks vLLM's wire from a process of its own. Before tuning a gateway took 29 to 36 µs a token, four times its limit |
 | [engines-streams](engines-streams.md) | What does reading such a server's stream cost a gateway? | 22 to 36 µs a token, by the machine, which is a quarter less than before |
+| [one-reading-loop](one-reading-loop.md) | Can a gateway read stock streams for less? | Yes: a third less, with one loop, batches and fewer acknowledgements |
 | [shared-connection](shared-connection.md) | Can the engine help to make that cheaper? | Yes: one connection for all its streams, and short events. Nothing depends on it, so a break costs only time |
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |

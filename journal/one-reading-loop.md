@@ -4,7 +4,30 @@
 But a profile of the whole gateway put 5.3 µs in `net/http`, 3.6 in the scheduler, 5.2 in acknowledging segments, and 5 in state that had left the caches. None of that is needed.
 The limit is about 8 µs: 3.5 to read a socket, 1 to acknowledge, 1.1 to decode, and the rest for requests and frames. With [a shared connection](shared-connection.md) it is 2.5.
 
-FINAL
+## The result
+
+A whole cluster ran on four cores of an AMD EPYC VM, with `tapseald` as its gateway, the reference load over HTTPS, and mock vLLM servers that take a step every 20 ms. Eight such clusters ran side by side.
+The figure is the gateway's processor time over 6 s, with the kernel's. The two builds ran in turn, and the new one has the other changes of its time too, such as [rests](rests.md). Every answer was right, and every sample matched.
+
+| µs a token | 84441306 | Now | Aim |
+|---|---|---|---|
+| Cores that the host withheld, of four | 0.8, 0, 0.8 | 0.15, 0.6, 0.5 | |
+| **Stock, 512 streams from 8 servers** | 35.3, 33.8, 35.3 | **22.4, 23.8, 25.2** | 22 |
+| The same, on other cores | 37.1, 34.0, 37.3 | 22.3, 24.0, 24.9 | |
+| Stock, 512 from 256 servers | 40.0, 40.1, 39.5 | 23.7, 24.4, 25.5 | |
+| Stock, 32 streams | 146, 114, 137 | 101, 112, 112 | |
+| Shared, 512 from 256 servers | 40.0, 40.0, 39.6 | 20.8, 20.9, 22.3 | |
+| **Shared, 1,000 streams** | 23.2, 26.2, 25.1 | **11.1, 10.7, 11.2** | 10 |
+| The same, on other cores | 22.2, 25.9, 24.9 | 10.9, 10.5, 10.9 | |
+| **Shared, 2,000 from 16 servers** | It did not keep up | **7.6, 7.3, 7.7** | 7 |
+| The first token's median at 512 stock streams, in ms | 81, 22, 42 | 20, 22, 26 | 2 more |
+
+**These runs miss the three aims, by 1 to 15%.** The host withheld time in each of the new build's. In two runs of the next table it withheld none, and those gave 21.0 and 19.5, and 8.0 to 9.1. But [another series](shared-connection.md) with none withheld gave 11.5 to 12.2, and 8.3 to 8.9 at 2,000 streams. So the host's state moves these figures by more than the miss, and we cannot claim that the aims are met.
+The release has no shared connection, and its rows are for stock streams. From 1,000 of those its cores were nearly full, which makes larger frames and so lowers its figure.
+
+The evidence is the same. On a real llama.cpp and a real vLLM, the release and this build gave the same hashes for all of the release's 12 and 15 known answers.
+
+To measure it with what is in the repository, see [deployed-path](deployed-path.md).
 
 ## The design
 
@@ -19,11 +42,11 @@ FINAL
 - **The first token does not wait for the loop,** on a connection of its own. The first event may have to wait for a check of the server, so it needs a goroutine anyway.
 - **Nobody has to call the loop.** So replayers, `engine check` and the bare server use it too, and a gateway whose vaults have stalled goes on reading. A light load is read at once, and so is any load on a fake clock.
 - **No stream holds up the others.** A pass takes 256 KiB of a connection, and leaves more to a goroutine. An event of 64 KiB, a schema's check, log-probabilities and long stop strings stay with the exchange. From 256 ready connections, up to three more threads join a pass.
-- **Our lateness is no silence.** A watchdog has the loop read before each of its looks. A stream tells it of one token in 128th of the timeout, and it allows that much more if there were others.
+- **Our lateness is no silence.** A watchdog has the loop read before each of its looks. A stream tells it of a token at most 128 times in a timeout, and it allows that much more if there were others.
 
 ## Each change by itself
 
-Each row takes one change out of the finished code. The figures are the gateway's µs a token, in three runs of all rows at once, and the rows changed cores between runs. In the first the host withheld half a core of each four.
+Each row takes one change out of the finished loop. The figures are the gateway's µs a token, in three runs of all rows at once, and the rows changed cores between runs. In the first the host withheld half a core of each four.
 
 | | Stock, 512 streams | Shared, 1,000 streams |
 |---|---|---|
@@ -61,7 +84,7 @@ Equal builds differ by up to 1 µs, so the last three rows are near the noise. P
 
 ## What stands in the way
 
-A profile at 512 stock streams has no large item left.
+A profile at 512 stock streams, on a busy machine and before the rests, has no large item left.
 
 | | Share |
 |---|---|
