@@ -31,8 +31,15 @@ All three columns read in one loop. Every sample matched. † marks a run in whi
 
 So the connection gains a third, and compact events about 2 µs more. With two streams to a server, sharing gains little. The first run of the first two columns found the host quieter than the others did, though it withheld no time in any.
 
-**Both targets were missed in these runs.** On a busier machine, in turn with 12.1 and 11.7 at 1,000 streams, a gateway with the stand-in inside, which reads no stream at all, took 8.6 and 8.1. So most of the cost is now rounds, vaults and the scheduler.
-In a profile, all reading and checking of tokens is 29%, and each request's own work in the adapter 14%. Within those, this connection's frames, its decoder and its writes are 7% of the whole.
+Both targets were missed in those runs. Half an hour later we ran the last column again, on a fresh VM and with later code. It ran in turn with a gateway that has the stand-in inside, and so reads no stream at all. No request was lost.
+
+| Streams, servers | One connection, and compact events | The stand-in inside | Our target |
+|---|---|---|---|
+| 1,000, 8 | **9.8, 9.3, 9.0** | 6.6, 6.7, 6.2 | 10 |
+| 2,000, 16 | **7.1, 6.1, 6.9** | 4.4, 4.9, 4.1 | 7 |
+
+One run of the six missed, by 0.1 µs. We cannot say how much of the change is the host's. Reading streams now costs 2 to 3 µs a token, and the rest is rounds, vaults and the scheduler.
+In a profile on a busier machine, all reading and checking of tokens is 29%, and each request's own work in the adapter 14%. Within those, this connection's frames, its decoder and its writes are 7% of the whole.
 
 ## When it breaks
 
