@@ -42,7 +42,7 @@ It had a steady server close by. Each of these came from a scene in `queue_test.
 | A gateway that reports every 50 ms | With all standstills discounted so, the first refusal at three times the capacity came after 0.96 s, and p99 was 1.7 s | A gap counts fully if it is at most twice the recent ones |
 | A distant server | A queue shorter than the round trip lowers the pace, and so itself. At 150 ms it kept 14% of the capacity | The allowed wait is at least the wait of a request that joined a short queue |
 | A server that recovers | Its short queue never waits for a target, so the old pace would stand for ever | While refusing, the pace may rise at any time |
-| A steep onset | Far more than a burst gets in before the pace is known. Refusing those by their age made refusals take 0.97 s at p99 | The oldest are refused at once, until one burst is left: 0.19 s |
+| A steep onset | Far more than a burst gets in before the pace is known. Refusing those by their age made refusals take 0.97 s at p99 | The newest are refused at once, until one burst is left. Refusing the oldest gave 0.19 to 0.6 s, and this gives 0.12 to 0.25 |
 | A modest client at the onset | The queue is already over twice its limit, so it was refused too | It has room beyond whatever the surge has left |
 | Uneven keys, most of which are modest | With room for two bursts, they kept the queue that long: 1.5 to 2 s in the tap at p99 | Their room is one more target: 0.8 s, on a saturated machine |
 
@@ -68,7 +68,7 @@ We first gave starts a sixth of the loop. Under streams the loop itself then got
 
 - Closing a connection only after reading its first message cost so much that connections waited 2.6 s to be accepted. A refusing tap now closes at accept, if a TLS message has come. A health check in the clear is never closed.
 - A step's time was capped at 1 ms, which on a fifth of a core made a quarter into everything.
-- With a break after every step, a full tap made one step in each round of the scheduler. The longest handshake of the benchmark took 2.9 s, and takes 1.1 s with a break after 4 ms. Giving handshakes half of a thread did not help.
+- With a break after every step, a full tap made one step in each round of the scheduler. The longest handshake of the benchmark took 2.9 s, and takes 1.1 s with a break after 4 ms. Half of a thread shortened the clients' wait for connections from 6.3 to 3.4 s in one run. We kept the quarter, since any flood of connections could take that half.
 
 Large requests take their turns from the same type, by address. A 429 no longer shortens its connection's life, since that only turned refusals into handshakes. So behind a balancer, clients leave an overloaded tap within four minutes, where it was 20 s.
 
@@ -100,4 +100,22 @@ These are shares, and not one account: frames that wait for the replicas keep th
 
 ## Results
 
-The tap's code grew by 77 lines, where we had meant it to shrink. The queue is as large as what it replaced there, and fairness, foresight and memory are new.
+All runs were on a busy machine, with a tap on 0.15 or 0.2 of a core. The column "Before" is from the independent tests. We did not run a tap's overload on whole cores, or in a real container of 1 GiB.
+
+| Load | Before | Now |
+|---|---|---|
+| 4,000 short requests a second, over HTTP/2 | Refusals took 60 ms at the median, and 360 at p99 | 20, and 120 to 250 |
+| 1,200 streams a second | Over half timed out, and it stayed behind for 20 s | None timed out, and nothing was refused from 5 s after |
+| 1,800 a second under a schedule | Soon nothing was answered | 240 to 380 a second were |
+| 2,500 a second over HTTP/1.1 | Handshakes waited for up to 20 s | Up to 2 s, but most connections were closed |
+| `bench --overload tap --times 5`, over HTTP/1.1 | | 1.2 to 1.7 times the capacity was answered, and all of the modest client's requests. The longest handshake took 1.1 to 1.7 s, and it was normal again in 1 to 2 s |
+
+At 2,000 requests a second, a request cost the tap 313, 313 and 217 µs before, and 315, 231 and 243 after. The lower figures are from a time when other work shared the cores. Nothing was refused.
+
+**What is still missed.**
+
+- Refusals do not come within 50 ms at p99. In the benchmark they took 0.55 s over HTTP/2. Over HTTP/1.1 they took 5 to 7 s, nearly all of it at the client, which needs a handshake for each open stream.
+- With a whole machine saturated, at 8,000 requests a second on four cores, p99 of answers was 1.7 s in one run, where it was 0.1 to 0.2 s. A burst is now let in, and the generator then lacks connections and processor time to catch up.
+- HAProxy still [cuts a tap that runs for 0.1 s in every four](bugs/haproxy-cuts-a-stalled-tap.md). Its check needs a handshake, and looks like any other.
+
+The tap's code grew by 80 lines, where we had meant it to shrink. The queue is as large as what it replaced there, and fairness, foresight and memory are new.

@@ -178,7 +178,7 @@ func (k *crew) account(e entry, first bool, took, usual time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	lead := min(took, 4*slice) // A longer turn has probably waited for the processor.
-	if e.stream != nil {
+	if e.stream != nil && !e.stream.dropped {
 		lead, took = 0, -readsPerStart*took
 	} else if !first {
 		lead = -lead

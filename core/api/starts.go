@@ -8,8 +8,7 @@ import (
 )
 
 // This file has the queue of requests that have been read, and have yet to be parsed and started. Loops read before they start
-// anything, so what a busy server has not got to waits here, where it has a length, and not in sockets. A request that finds the
-// queue full is refused from its head.
+// anything, so what a busy server has not got to waits here, where it has a length. If it is full, a request is refused unread.
 //
 // Answers that have begun come before both. While they are late, hardly a request is started. So the queue also fills if the
 // server's time goes into streams. See journal/one-queue.md.
@@ -18,8 +17,7 @@ const (
 	// TargetWait and BurstWait are the settings of each queue of requests in a tap: see [backlog.Queue].
 	TargetWait, BurstWait = 50 * time.Millisecond, 500 * time.Millisecond
 	// LateAnswer is for how long output may wait for the server, before that holds requests back.
-	LateAnswer = 100 * time.Millisecond
-
+	LateAnswer    = 100 * time.Millisecond
 	readsPerStart = 3 // see [starts.account]
 )
 
@@ -30,6 +28,7 @@ type starts struct {
 	turn  int
 	owed  time.Duration // what reading has had beyond its share
 	held  bool          // answers are late
+	sheds bool          // the start that is due is to be refused
 	last  time.Time     // when one was started
 }
 
@@ -38,7 +37,8 @@ func (q *starts) due(now time.Time, unread bool) bool {
 	if !unread {
 		q.owed = 0
 	}
-	return q.lines[0].len()+q.lines[1].len() > 0 && (!q.held && (!unread || q.owed > 0) || now.Sub(q.last) >= TargetWait)
+	q.sheds = q.lines[0].len() > 0 && q.Overdue(now, room.Ordinary)
+	return q.sheds || q.lines[0].len()+q.lines[1].len() > 0 && (!q.held && (!unread || q.owed > 0) || now.Sub(q.last) >= TargetWait)
 }
 
 // account adds time that was spent on reading. While that is never done, it gets as much as all the process's other work, and
@@ -47,17 +47,19 @@ func (q *starts) account(reading time.Duration) {
 	q.owed = min(max(q.owed+reading, -TargetWait), TargetWait)
 }
 
-func (q *starts) pop(now time.Time) entry {
-	if q.lines[1-q.turn].len() > 0 {
+func (q *starts) pop(now time.Time) (e entry) {
+	if l := &q.lines[0]; q.sheds { // The newest has lost least by waiting.
+		e, l.entries = l.entries[len(l.entries)-1], l.entries[:len(l.entries)-1]
+		e.stream.dropped = true
+		q.Drop(e.stream.ticket)
+		return e
+	} else if q.lines[1-q.turn].len() > 0 {
 		q.turn = 1 - q.turn
 	}
-	e := q.lines[q.turn].pop()
-	if st := e.stream; st.dropped || q.Overdue(now, st.modesty) {
-		st.dropped = true
-		q.Drop(st.ticket)
-	} else {
+	e = q.lines[q.turn].pop()
+	if !e.stream.dropped {
 		q.last = now
-		q.Begin(now, st.ticket)
+		q.Begin(now, e.stream.ticket)
 	}
 	return e
 }

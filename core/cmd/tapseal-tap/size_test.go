@@ -16,7 +16,7 @@ import (
 // Both parties must read and trust all that the tap links. So it may grow only on purpose: by raising maxLines, or by adding
 // a module to the table in the auditor's guide.
 const (
-	maxLines = 35_084 // our own, with comments and empty lines, but without generated code
+	maxLines = 35_087 // our own, with comments and empty lines, but without generated code
 	guide    = "../../../docs/inspect/tap.md"
 	core     = "github.com/tapseal/tapseal/core/"
 )
