@@ -35,7 +35,7 @@ var Bottlenecks = []Bottleneck{
 	{Name: "tap", nodes: "tap-0", share: 0.15, prompts: 1, answers: 1, guess: 70},
 	{Name: "gateway", nodes: "gateway", share: 0.15, prompts: 1, answers: 1, guess: 70},
 	{Name: "engine", prompts: 1, answers: 1},
-	{Name: "vaults", nodes: "vault", share: 0.15, prompts: 10, answers: 0.02, guess: 100},
+	{Name: "vaults", nodes: "vault", share: 0.25, prompts: 10, answers: 0.02, guess: 150},
 	{Name: "replicas", nodes: "replica", share: 0.1, prompts: 0.05, answers: 0.02, guess: 1000},
 	{Name: "machine", prompts: 1, answers: 1, guess: 200},
 }
@@ -64,6 +64,8 @@ type Overload struct {
 	LoadFlags []string      // for the surging client
 	Seed      uint64
 	Log       io.Writer
+
+	best float64 // the most answers a second in any surge so far
 }
 
 // Starves reports whether the bottleneck needs cores of its own.

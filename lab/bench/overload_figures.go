@@ -31,7 +31,10 @@ func (s *surge) figures() (f Figures) {
 		ended += other.Between(calm+from, calm+length).Completed
 	}
 	f.add(outcome, "capacity", "%.0f", s.capacity)
-	f.add(outcome, "useful", "%.2f", float64(ended)/float64(max(length-from, 1))/s.capacity)
+	carried := float64(ended) / float64(max(length-from, 1))
+	s.best = max(s.best, carried) // At a longer delay, a cluster may carry far more than its capacity.
+	f.add(outcome, "carried", "%.0f", carried)
+	f.add(outcome, "useful", "%.2f", carried/max(s.capacity, s.best))
 	f.add(outcome, "refusal_p99", "%.0f", ms(heavy.Between(1, length).Refusal.At(99)))
 	var (
 		cut, failed int64

@@ -28,6 +28,8 @@ func TestASurgesFiguresCountOnlyItsOwnSeconds(t *testing.T) {
 	wantFigures(t, s.figures(), "useful=0.50 modest=0.750 other=0.850 cut=3 normal_after_s=3")
 	s.Name, s.after = "tap", seconds(10, 10, 9)
 	wantFigures(t, s.figures(), "useful=0.33 normal_after_s=never")
+	s.capacity = 5
+	wantFigures(t, s.figures(), "carried=13 useful=0.65")
 }
 
 func TestOutsideEnginesAreNoPartOfTheServersCores(t *testing.T) {
