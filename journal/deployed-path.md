@@ -73,3 +73,21 @@ More of their threads waited for a core than any other role's, while six cores w
 - **Signals, and not control groups,** hold a role to its share: it is stopped for the rest of every 10 ms, or longer if its share is very small. That needs no root. The price is that no limit on memory is imposed, and only the peak is reported.
 - **Each trial has a new cluster,** also in the search for the capacity, since an overloaded one may not recover.
 - **Useful throughput counts the answers that end** in the surge's second half. Counting those that were admitted would give an unbounded queue full marks.
+- **We first divided that by the capacity alone,** and got up to 7. A busy role gathers more into each step, so a delay of one second marks a rate well below the most that it can carry. That would have hidden a collapse, so the divisor is now the best rate seen.
+
+These are its first results, from the middle of the work on overload: `e34ea3cb` for the first three rows, and `2cc82eb5` for the rest. Each is one run, on four cores of a busy machine. A cell has 2, 5 and 10 times the capacity, unless the row says otherwise. No stream was cut, no node ended, there was no finding, and every sample matched.
+
+| Bottleneck, and its capacity | Carried a second | Refusals' p99, ms | Longest handshake, s | The modest client's share | The other link's, and its added p99 in s | Normal after, s |
+|---|---|---|---|---|---|---|
+| Tap, HTTP/1.1: 59 | 78, 61, 89 | 8,600, 5,900, 21,700 | 2.7, 3.6, 4.7 | 1, 1, 0.98 | 1, 1, 1; 0.0 | 8, 6, 14 |
+| Gateway: 150 | 296, 354, 482 | 650, 2,200, 4,200 | 0.1, 0.2, 0.3 | 0.98, 0.76, 0.82 | 1, 1, 0.82; 0.6, 1.8, 3.8 | 0, 1, 1 |
+| Engine: 30 | 29, 30, 29 | None refused, 17, 96 | 0.1 | 1, 0.79, 0.85 | 1, 0.78, 0.86; 21, 33, 33 | Not in 15 |
+| Tap, HTTP/2: 166; twice and ten times | 176, 161 | 1,700, 660 | 0.2, 0.6 | 0.97, 1 | 1, 1; 0.0 | 1, 1 |
+| Vaults on 0.4 of a core: 722 | 583, 301, 292 | 1,700, 9,500, 36,800 | 2.0, 0.6, 2.2 | 0.97, 0.79, 0.90 | 0.99, 1, 1; 2.8, 0.4, 0.3 | 10, and not in 15 |
+| Vaults on 0.25, sent 400 a second | 328 | 270 | 0.2 | 0.86 | 0.87; 2.9 | Not in 15 |
+
+The first row's refusals mostly waited in the generator for a connection. Under the fifth row's surges the whole machine was full, so the vaults' default share became 0.25. There, 1,045 of 1,096 refusals were 503.
+The most memory in these was 711 MB, in the gateway.
+
+**What it cannot show yet.** Four replicas on a tenth of a core carry over 4,000 short chats a second, and the rest of a small machine fills first. On a twentieth, the links answered 503 to most of 2,000 a second, and on a fortieth they refused even 4. So a share of a core gives them no capacity between the two.
+A starved role was seen to use up to 0.15 of a core more than its share, which we put down to stopping and waking its threads, and did not trace.
