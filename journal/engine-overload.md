@@ -61,3 +61,20 @@ To do that at three times the capacity too made refusals late for little gain, s
 **What it cost.** A quick server's overload is refused later: at 100 a second, the first answers wait up to 4 s and later ones 1 s, where none took a second. A burst that takes over a second to arrive, and over 4 s to serve, is refused in part, unless it is one key's batch.
 
 **A server that only refuses.** The design counted each refusal as a request that waits for a target. At a mean of 128 that would still give it 128 a second, against 9 for a sound server. So it is passed over for a target instead.
+
+### Results
+
+`tapseal bench --overload engine` has four servers of 32 slots, which carry 30 requests a second, and two gateways. One key surges for 20 s. These are from three shared cores, with one run at twice the capacity and two at ten times.
+
+| | Twice | Ten times | The aim |
+|---|---|---|---|
+| Useful throughput | 0.92 | 0.94 and 1.02 | 0.85; 0.60 |
+| First token, p99 | 6.2 s | 10.8 and 11.3 s | |
+| Refusal, p99 | 99 ms | **3.4 and 5.7 s**, for those that are taken back | 50 ms |
+| Normal again after | 6 s | 4 and **13 s** | 5 s |
+| Answered of the modest client's 30 or so requests | All | All, and **0.89** | 0.99 |
+| Of the other link's | **0.82** | **0.44** and 0.94 | All, with no delay |
+| Streams cut; findings | None | None | None |
+
+**What stands in the way.** The server's queue is first come, first served, so every client waits as long as the surge does. To spare them, requests would have to wait in the gateway, which does not know how many slots the server has free.
+And a gateway finds a client modest only among its own. We tried calling all of a gateway's clients modest while it holds under half of an even share, and giving modest clients more room. No test on the fake clock showed a difference, so both were left out.

@@ -11,5 +11,6 @@ A stock SGLang was dropped for good at its first joined event, which it sends wh
 A status poll that times out is asked once more, for half a second, since the gateway itself may have stood still. On SGLang a join counts as a lack of room, and the answer goes on elsewhere.
 
 **What is left.** An SGLang that joins all the time answers hardly anything: 1 request of 300 on the mock, with no mismatch. A bare 503 from a proxy still counts as a failure. A server that is full when a gateway starts enters service only once its check gets a slot.
+On three cores that several other clusters also used, a real vLLM still left service for a moment under bursts. The cause was not traced, and with the cores to itself it stayed.
 
 **Test.** `TestAServerWhoseSlotsAreAllTakenStaysInServiceAtEveryGateway`, `TestAServerThatRefusesItsCheckStaysInServiceAndHasRejectedNothing`, `TestOnePollThatTimesOutTakesNoServerOutOfService` and `TestAnAnswerThatABusySGLangJoinsGoesOnAtAnotherAndBothStayInService`.
