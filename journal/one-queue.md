@@ -111,6 +111,7 @@ All runs were on a busy machine, with a tap on 0.15 or 0.2 of a core. The column
 | `bench --overload tap --times 5`, over HTTP/1.1 | | 1.2 to 1.7 times the capacity was answered, and all of the modest client's requests. The longest handshake took 1.1 to 1.7 s, and it was normal again in 1 to 2 s |
 
 At 2,000 requests a second, a request cost the tap 313, 313 and 217 µs before, and 315, 231 and 243 after. The lower figures are from a time when other work shared the cores. Nothing was refused.
+With 600 paced streams a second over HTTP/2, on four nearly full cores, it cost 1,540 and 1,601 µs before, and 1,532 and 1,581 after. The last run refused 35 of 6,000, and the others none. We did not find out why.
 
 **What is still missed.**
 
