@@ -158,3 +158,23 @@ func TestEveryChoiceOfAnUnstreamedAnswerOutlivesItsServer(t *testing.T) {
 		}
 	})
 }
+
+// A firewall that loses its state drops a connection without a word, and the server passes its check on a new one.
+func TestAnAnswerWhoseConnectionFallsSilentGoesOnElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Bool
+		server := func(w http.ResponseWriter, r *http.Request) {
+			silent := r.Header.Get("X-Request-Id") != "" && !asked.Swap(true)
+			for i := range 10 {
+				if silent && i == 3 {
+					<-r.Context().Done()
+					return
+				}
+				io.WriteString(w, event(fmt.Sprintf(`"content":"%d"`, i), i+1))
+				w.(http.Flusher).Flush()
+			}
+			io.WriteString(w, ending("stop", 10))
+		}
+		wantDigits(t, serveOn(t, withServers(t, 1, declared(VLLM), server, server)[0], asking("a", "Hello"), nil))
+	})
+}

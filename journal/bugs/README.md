@@ -1120,5 +1120,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The upgrade from data format 3 dropped the vaults' proof of what was audited](upgrade-forgot-what-was-audited.md)
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
 - [A server whose machine vanished held the next second's requests for a minute](vanished-server-held-new-requests.md)
+- [An answer whose connection died silently was not resumed](silent-connection-was-not-resumed.md)
 - [Suspicions about the vaults that did not show, or are the price of their code](vaults-old-suspicions.md)
 - [The tests' watchdog took slow work for a deadlock](watchdog-takes-work-for-a-deadlock.md)
