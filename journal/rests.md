@@ -69,7 +69,7 @@ It removes the count of busy links, the rate of text, the lateness, the gateways
 
 ## The rule by itself
 
-`46040e70` and `8e3ea81c` took turns, or ran side by side with `--distance`, in trials of 4 to 8 s of `tapseal bench`. Times are added ms. No run below had 0.2 cores stolen, and none lost a request.
+`46040e70` and `8e3ea81c` took turns, or ran side by side with `--distance`, in trials of 4 to 8 s of `tapseal bench`. Times are added ms. ‡ had 1.4 cores stolen, and no other run over 0.21. None lost a request. At 40,000 a second each run had its own seed, and the old build came first.
 
 | | Before | After |
 |---|---|---|
@@ -77,6 +77,9 @@ It removes the count of busy links, the rate of text, the lateness, the gateways
 | p99 | 14.1, 13.9, 14.0 | 11.7, 8.8, 10.1 |
 | Added cores | 2.4, 2.3, 2.3 | 3.2, 3.0, 3.1 |
 | Shards for each new byte | 0.61, 0.62, 0.61 | 0.64, 0.65, 0.64 |
+| 40,000 a second: first token, median | 65, 18.2‡, 12.1 | 14.5, 14.0, 13.9 |
+| Added delay at p99 | 827, 59‡, 21.8 | 26.7, 24.6, 21.8 |
+| Added cores | 8.5, 7.8‡, 6.7 | 6.0, 6.2, 6.0 |
 | `--distance --rate 120`: median | 11.2, 10.8, 10.6 | 10.4, 10.7, 9.7 |
 | p99 | 21.0, 18.6, 25.3 | 21.1, 14.4, 26.4 |
 | The longest gap, p99 | 14.4, 6.2, -0.4 | 15.0, 11.9, 4.1 |
@@ -84,7 +87,8 @@ It removes the count of busy links, the rate of text, the lateness, the gateways
 | `--distance`, one run: median; p99; longest gap | 13.0; 19.7; 8.9 | 13.6; 20.0; 12.2 |
 
 So a light load has its 4 ms back, for 0.75 of a core. **A usual link of a fleet gains nothing,** and gathering adds about 4 ms to a stream's longest gap.
-Two more runs of `--distance`, and three at 500 a second, were on hosts that withheld 0.7 to 21 cores. They say nothing of the rule.
+At 40,000 a second, rests of 8 ms save 0.7 of a core and cost 2 ms at the median, beside the old build's one good run. **That misses the aims of 5 cores and 20 ms.** We did not trace its first run. The final rule has not been timed with 64 links on one machine.
+Two more runs of `--distance`, three at 500 a second and one at 40,000 were on hosts that withheld 0.7 to 21 cores. They say nothing of the rule.
 
 ## Spare shards
 
