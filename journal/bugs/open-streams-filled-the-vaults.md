@@ -10,6 +10,7 @@
 
 **Tried first.** Cutting only at four times the share came too late. Charges fade with each epoch, though nothing is pruned for a whole `hold`, so the key seemed to hold 6 MB when it held 9. Cutting at the share then passed our test, but not the independent one, whose streams last longer: the key was soon taken to hold under a quarter.
 
-**What is left.** Nobody knows at admission how long an answer will last, so the heaviest key's longest answers can still be cut. Output is charged only at a renewal or at its end, and each gateway counts only its own charges.
+**What is left.** In some runs of our test, another key still gets 429 at the second renewal, so the test is marked as failing now and then. That was not traced. A renewal is charged only once its write runs, so several steps may pass before any is counted.
+Nobody knows at admission how long an answer will last, so the heaviest key's longest answers can still be cut. Output is charged only at a renewal or at its end, and each gateway counts only its own charges.
 
 **Test.** `TestOneKeysOpenStreamsDoNotFillTheVaults`.
