@@ -31,6 +31,6 @@ Nine vaults shared a fifth of a core, on real processes. One link got 150 new pr
 
 - If too many busy vaults really die, `/health` fails after 5 s, and not 1. A rack that freezes while the other vaults are over 250 ms behind is left after 5 s too.
 - A vault syncs up to about 5 MiB at once, and shows no progress meanwhile. So a disk of 1 MB a second is still taken for dead: it gave 503s in 9 of 25 simulated runs. The test has 2.
-- A pause of the vaults for over 500 ms can cost large prompts a 429.
+- A wait of over 500 ms for the vaults can cost large prompts a 429, once [8 MiB of them are waiting](bugs/slow-vaults-refuse-large-prompts.md).
 - It adds more lines than it removes. The fixed limits on waiting bytes stay, since they bound memory while the pace is not known.
 - Frames share a vault's processor and disk with large prompts. So the other link's first tokens took 0.3 to 1 s in that overload, and the refusals of large prompts as long. That misses the aims of 50 ms, and that other links do not notice.

@@ -16,16 +16,20 @@ func TestBusyVaultsStayInServiceAndSlowAdmission(t *testing.T) {
 	}
 }
 
-func floodTheVaults(t *testing.T, size, rate int) {
-	c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=30s", "--samples=2")
-	c.SlowWrites(500*time.Nanosecond, "vault")
-	stopFlood := c.StartLoad(bubble.Load{Rate: float64(rate), To: []string{"tap-0"}, Body: func(n int) string {
+func newPrompts(size int) func(n int) string {
+	return func(n int) string {
 		random, prompt := rand.New(rand.NewPCG(uint64(n), 0)), make([]byte, size)
 		for i := range prompt {
 			prompt[i] = 'a' + byte(random.IntN(26))
 		}
 		return bubble.Request(string(prompt), 2, true)
-	}})
+	}
+}
+
+func floodTheVaults(t *testing.T, size, rate int) {
+	c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=30s", "--samples=2")
+	c.SlowWrites(500*time.Nanosecond, "vault")
+	stopFlood := c.StartLoad(bubble.Load{Rate: float64(rate), To: []string{"tap-0"}, Body: newPrompts(size)})
 	stopOther := c.StartLoad(bubble.Load{Rate: 2, To: []string{"tap-1"}})
 	time.Sleep(6 * time.Second)
 	other, flood := stopOther(), stopFlood()
@@ -45,14 +49,18 @@ func floodTheVaults(t *testing.T, size, rate int) {
 }
 
 func TestSlowSyncsAloneRefuseNobody(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=30s", "--samples=2")
-		c.SlowDisk(400*time.Millisecond, "vault")
-		stop := c.StartLoad(bubble.Load{Rate: 150})
-		time.Sleep(8 * time.Second)
-		if failed := stop().Failed(); len(failed) > 0 {
-			t.Errorf("%d requests failed, the first with status %d", len(failed), failed[0].Status)
-		}
-		c.MendDisk("vault")
-	})
+	for name, load := range map[string]bubble.Load{"chats": {Rate: 150}, "large prompts": {Rate: 30, Body: newPrompts(80_000)}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=30s", "--samples=2")
+				c.SlowDisk(400*time.Millisecond, "vault")
+				stop := c.StartLoad(load)
+				time.Sleep(8 * time.Second)
+				if failed := stop().Failed(); len(failed) > 0 {
+					t.Errorf("%d requests failed, the first with status %d", len(failed), failed[0].Status)
+				}
+				c.MendDisk("vault")
+			})
+		})
+	}
 }

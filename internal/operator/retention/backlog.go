@@ -8,8 +8,12 @@ import (
 	"github.com/tapseal/tapseal/core/room"
 )
 
-// largeWait is how long large requests wait for vaults that have more than they can store.
-const largeWait = 500 * time.Millisecond
+const (
+	// largeWait is how long large requests wait for vaults that have more than they can store.
+	largeWait = 500 * time.Millisecond
+	// fewBytes may always wait. Vaults take them in a sync or two, so they wait for slow disks, and refusing more would not help.
+	fewBytes = 8 << 20
+)
 
 // A largeQueue counts the bytes of the large requests that wait for the vaults, and whose they are. It is safe for concurrent
 // use, and its zero value is empty.
@@ -23,6 +27,9 @@ type largeQueue struct {
 func (q *largeQueue) full(who room.Client) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.shares.Total() < fewBytes {
+		return false
+	}
 	now, modesty := time.Now(), q.shares.Modesty(who)
 	// Busy vaults confirm in large steps, from which the queue learns their pace only after seconds.
 	behind := modesty == room.Ordinary && q.queue.Len() >= backlog.Few && q.queue.Waited(now) > largeWait
