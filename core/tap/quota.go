@@ -93,9 +93,9 @@ func (q *quota) set(a *wire.Accord, tap string, last *wire.Seal, open uint64) {
 		allowed := a.At(open+1).LinkQuota(policy, tap, wire.Basis(by), last)
 		b.size, b.perSecond = burstShare*allowed, (1-burstShare)*allowed/policy.Epoch.Seconds()
 	}
-	spare := max(q.buckets[wire.ByRequest].perSecond/16, 1)
-	q.spare.SetLimit(rate.Limit(spare))
-	q.spare.SetBurst(int(spare))
+	drain := q.buckets[wire.ByRequest].perSecond // The spare must stay well below it, or frames that wait would never catch up.
+	q.spare.SetLimit(rate.Limit(max(drain/16, min(drain/4, 1))))
+	q.spare.SetBurst(max(int(drain/16), 1))
 }
 
 // add counts what the tap has recorded. It returns the level of the fuller bucket, as a share of its size.

@@ -750,6 +750,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The tap's server: overload and drains
 
+- [Modest clients outran a small quota](spare-outran-a-small-quota.md)
 - [An overloaded tap refused late, or never, and stayed down afterwards](tap-guesses-at-overload.md)
 - [One key took a link's whole quota or rate, and a burst of long streams closed the link](one-key-takes-the-quota.md)
 - [A tap's limits on memory ignored its machine](memory-limits-ignore-the-machine.md)
