@@ -145,7 +145,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [targets-on-many-machines](targets-on-many-machines.md) | Do the paced Accord, a site of agents and the long epoch hold on separate machines? | Nothing is lost, through a lost rack and power cuts. Both targets of 25 ms are missed |
 | [last-runs](last-runs.md) | Where does the time go with 64 paced links, and what do the targets give at full length? | Nothing is lost. Both targets of 25 ms are still missed |
 | [where-the-time-goes](where-the-time-goes.md) | Where do the time and the cores go on 121 machines, beside the least that they could need? | Three times the least at the median, and starved hosts make the tail. The audit's cores fell from 75 to 52 |
-| [fleet-behind-engines](fleet-behind-engines.md) | What does a fleet cost behind engines, and has its delay fallen? | Not yet run |
+| [fleet-behind-engines](fleet-behind-engines.md) | What does a fleet cost behind engines, and has its delay fallen? | Gateways take 83 cores where they took 218. The commit is 2 ms shorter, and the vaults' packets now stand in the way |
 | **Surviving** | | |
 | [repair](repair.md) | Which shard should a vault rebuild, and when may it say that it is ready? | The one that the stripe's recorded placement gives it; only once it lacks nothing |
 | [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |
