@@ -24,7 +24,8 @@ const (
 // capacity. As much may wait as that pace clears in Burst, or in Target for as long as the queue keeps refusing.
 type Queue struct {
 	Target, Burst time.Duration
-	Most          int // the weight that may wait at any pace, and so while that is not known; 0 for no limit
+	Transit       time.Duration // of a wait, what may pass with the server idle; the owner sets the most, and it falls to the least wait
+	Most          int           // the weight that may wait at any pace, and so while that is not known; 0 for no limit
 
 	entries        []entry // oldest first
 	first          Ticket  // of entries[0]
@@ -72,7 +73,7 @@ func (q *Queue) Full(now time.Time, m room.Modesty) bool {
 	}
 	worked := q.clock(now) - oldest.worked
 	switch pace := float64(q.begun-oldest.begun) / float64(max(worked, q.Target/2)); {
-	case worked >= q.Target+2*q.beat:
+	case worked >= max(q.Target, q.Transit+q.Target/2)+2*q.beat:
 		q.pace = pace
 	case q.Refusing(now): // It is too early to call the server slower than it was.
 		q.pace = max(q.pace, pace)
@@ -122,8 +123,7 @@ func (q *Queue) Begin(now time.Time, t Ticket) {
 		if e.short { // One may have met a pause.
 			q.Distance, q.sample = cmp.Or(q.sample, took), took
 		}
-		q.Distance = min(q.Distance, took)
-		q.begun += e.weight
+		q.Distance, q.Transit, q.begun = min(q.Distance, took), min(q.Transit, took), q.begun+e.weight
 		q.Drop(t)
 	}
 }

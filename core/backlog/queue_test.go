@@ -14,7 +14,7 @@ import (
 const ms = time.Millisecond
 
 func newServer(usual *time.Duration) Server {
-	return Server{Queue: Queue{Target: 50 * ms, Burst: 500 * ms}, Usual: usual}
+	return Server{Queue: Queue{Target: 50 * ms, Burst: 500 * ms, Transit: 250 * ms}, Usual: usual}
 }
 
 // A scene is a server and its load for 30 seconds. Times are in milliseconds.
@@ -206,5 +206,28 @@ func TestASickServerIsAvoidedUntilItIsWell(t *testing.T) {
 	}
 	if got[0][1] > 0 || got[1][0] > 18 || got[2][1] > 0 {
 		t.Errorf("the servers got %v", got)
+	}
+}
+
+func TestBurstsToADistantServerAreNoOverload(t *testing.T) {
+	for _, delay := range []int{30, 60, 150} {
+		q := newServer(new(time.Duration))
+		random, totals := rand.New(rand.NewPCG(1, 2)), make([]uint64, delay+1)
+		for ms := 1; ms < 500_000; ms++ {
+			now, arrivals := time.UnixMilli(int64(ms)), random.Uint64N(10)/9
+			if ms%5000 == 0 {
+				arrivals = 100
+			}
+			for range arrivals {
+				if q.Full(now, room.Ordinary) {
+					t.Fatalf("with a round trip of %d ms, a request was refused after %d", delay, ms)
+				}
+				q.Join(now, 1)
+			}
+			totals = append(totals[1:], totals[delay]+arrivals)
+			if ms%4 == 0 {
+				q.Advance(now, totals[0])
+			}
+		}
 	}
 }

@@ -756,6 +756,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A tap's limits on memory ignored its machine](memory-limits-ignore-the-machine.md)
 - [Busy vaults were taken for dead](busy-vaults-taken-for-dead.md)
 - [Vaults with slow syncs refused large prompts](slow-vaults-refuse-large-prompts.md)
+- [A burst to a distant gateway was refused](burst-to-a-distant-gateway-is-refused.md)
 - [A record that is held back waits for two commits](held-record-waits-for-two-commits.md)
 - [Closing a connection reset its last answer](closing-resets-its-answer.md)
 - [An orderly restart cut the downloads that HAProxy still held](restart-cuts-what-haproxy-holds.md)
