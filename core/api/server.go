@@ -167,9 +167,6 @@ func newServer(backend Backend, o Options) *server {
 	if o.FieldRules == nil {
 		o.FieldRules = func() (none wire.FieldRules) { return none }
 	}
-	if o.Overloaded == nil {
-		o.Overloaded = func(_ room.Modesty, full bool, _ time.Duration) bool { return full }
-	}
 	if o.Flush == nil {
 		o.Flush = func() {}
 	}
@@ -188,6 +185,9 @@ func newServer(backend Backend, o Options) *server {
 	s.handshakes, s.large, s.huge = newTurns(1), newTurns(2), newTurns(2)
 	s.readers.late = func() bool { _, lag := o.Writers.lag(); return lag > LateAnswer || o.Behind != nil && o.Behind() }
 	s.readers.reads, s.readers.starts.Queue = true, backlog.Queue{Target: TargetWait, Burst: BurstWait}
+	if s.Overloaded == nil { // Such a server, like the bare one, refuses nobody for being slow.
+		s.Overloaded, s.readers.starts.Target = func(room.Modesty, bool, time.Duration) bool { return false }, time.Hour
+	}
 
 	o.Metrics.Gauge("http_connections", "Open connections of clients.", monitor.Of(s.conns.Load))
 	o.Metrics.Gauge("http_waiting_steps", "Connections that wait for their turn to be read.", monitor.Of(s.readers.waiting))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/openaitest"
@@ -35,7 +36,10 @@ func floodWhileLate(t *testing.T, second bool) {
 		go api.Serve(t.Context(), l, openaitest.Backend(func(call *api.Call) (func(wire.FinishReason), error) {
 			openaitest.To(call).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 			return func(wire.FinishReason) {}, nil
-		}), api.Options{Behind: func() bool { return time.Since(began) < 3*time.Second }})
+		}), api.Options{
+			Behind:     func() bool { return time.Since(began) < 3*time.Second },
+			Overloaded: func(_ room.Modesty, full bool, _ time.Duration) bool { return full },
+		})
 		transport := &http.Transport{Protocols: new(http.Protocols), DialContext: rpc.DialFunc(machine)}
 		transport.Protocols.SetHTTP1(!second)
 		transport.Protocols.SetUnencryptedHTTP2(second)
