@@ -133,6 +133,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [last-figures](last-figures.md) | Which targets does one machine meet? | Agents' delay and storage. At 40,000 chats a second it is slower than the baseline |
 | [the-new-path-timed](the-new-path-timed.md) | Does the rebuilt path meet its targets? | No. A usual link is 5 ms quicker, but 40,000 a second add 35 ms or more, and 8 cores |
 | [release-timed](release-timed.md) | Which targets does the release meet, against the last? | Paced chats, storage and faults. 40,000 a second add 25 to 28 ms, and 6 to 7 cores |
+| [figures-of-0.2.0](figures-of-0.2.0.md) | How fast was 0.2.0, under each load? | The tables of its manual |
 | [shared-text](shared-text.md) | How is repeated text stored once, and kept while it is needed? | Chunks and recipes, an index that gateways share, and a floor in each vault |
 | [resumed-streams](resumed-streams.md) | How does an answer outlive its gateway or its engine? | The tap begins a second exchange with the same salts; a gateway splices two servers within one |
 | [agents-at-a-site](agents-at-a-site.md) | Why did paced agents on many machines wait a second, and store several times too much? | Renewals and twins no longer end a segment; cheap inventories; an allowance for late recipes; large frames hashed on four threads |
